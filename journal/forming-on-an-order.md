@@ -32,7 +32,7 @@ An empty lane uses the root only to refuse a vote, or a copy with no leader. Mak
 - Forming takes two elections in a row. In the simulator, the second lane starts about 200 ms after the first.
 - A region of one starts 1.5 s later after a reboot, and so does a new one on `lantern form`.
 - A stray that meets a half-formed region now holds its empty lanes up until an operator empties it. Before, it won them.
-- The check for `--accept-loss` asks the other regions for up to 3 s. One that is out of reach cannot object.
+- A region forms only once most of every other region answers the command. At first only the replicas asked, for up to 3 s, and a region that was out of their reach could not object. A model testing from outside cut that link, and plain `lantern form` then gave up events that the command itself could see. The replicas still ask, since they cover a command that is run with a lone machine's file.
 
 ## A wrong guess
 

@@ -1,8 +1,8 @@
 import { equal, match, notEqual, ok } from 'node:assert/strict';
-import { cpSync, renameSync } from 'node:fs';
+import { cpSync, readFileSync, renameSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
-import { until } from './cluster.ts';
+import { freePort, until } from './cluster.ts';
 import { Machines } from './machines.ts';
 
 const ADVICE = /lantern form --config/;
@@ -83,10 +83,24 @@ test('a region that lost every disk forms again only with --accept-loss', async 
   await machines.wipe('lisbon-1');
   await machines.start('lisbon-1');
 
-  const { code, text } = await machines.run('form');
-  equal(code, 1);
-  match(text, /--accept-loss/);
-  equal((await machines.publish('lisbon-1')).status, 503);
+  const assertRefused = async (words: string, why: RegExp) => {
+    const { code, text } = await machines.run(words);
+    equal(code, 1);
+    match(text, why);
+    match(text, /--accept-loss/);
+    equal((await machines.publish('lisbon-1')).status, 503);
+  };
+  await assertRefused('form', /sydney-1 still holds its events/);
+  await machines.kill('sydney-1');
+  await assertRefused('form --region lisbon --timeout 5s', /cannot tell .*sydney-1: is down/);
+  // Its peer port is now elsewhere, so only the command reaches it.
+  const file = JSON.parse(readFileSync(join(machines.folder, 'lantern.yaml'), 'utf8'));
+  for (const [replica] of Object.values<[{ peer: string }]>(file.regions)) {
+    replica.peer = `127.0.0.1:${await freePort()}`;
+  }
+  writeFileSync(join(machines.folder, 'apart.yaml'), JSON.stringify(file));
+  await machines.start('sydney-1', { config: 'apart.yaml' });
+  await assertRefused('form --region lisbon', /sydney-1 still holds its events/);
 
   await assertSucceeds(machines, 'form --accept-loss');
   notEqual((await store(machines, 'lisbon-1')).epoch, before.epoch);

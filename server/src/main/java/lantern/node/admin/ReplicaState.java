@@ -192,13 +192,15 @@ public record ReplicaState(
    * @param room {@code plenty}, {@code short} or {@code full}
    * @param refusesWrites so it counts as full, whatever is free
    * @param rollbackGuard a {@link GuardState#label}; null from 0.5.0
+   * @param homes those of whose lanes it holds a committed entry; null from 0.5.0
    */
   public record Disk(
       String room,
       long usedBytes,
       long freeBytes,
       boolean refusesWrites,
-      @Nullable String rollbackGuard) {
+      @Nullable String rollbackGuard,
+      @Nullable List<String> homes) {
     public boolean hasGuard(GuardState state) {
       return state.label().equals(rollbackGuard);
     }

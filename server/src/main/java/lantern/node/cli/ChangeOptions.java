@@ -22,6 +22,10 @@ final class ChangeOptions {
     return configOption.load();
   }
 
+  Duration timeout() {
+    return timeout;
+  }
+
   /** Gives the exit code. */
   int carryOut(Config config, Region region, Change change, String success)
       throws InterruptedException {

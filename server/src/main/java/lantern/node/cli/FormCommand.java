@@ -1,5 +1,6 @@
 package lantern.node.cli;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -7,6 +8,7 @@ import java.util.concurrent.Executors;
 import lantern.base.cluster.Region;
 import lantern.base.config.Config;
 import lantern.node.admin.AdminClient;
+import lantern.node.admin.FormingCheck;
 import lantern.node.replica.Controls.Change;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,6 +25,8 @@ import picocli.CommandLine.Option;
       Credentials.ADMIN_HELP
     })
 final class FormCommand implements Callable<Integer> {
+  private static final Duration ASK_EVERY = Duration.ofMillis(500);
+
   @Mixin private ChangeOptions options = new ChangeOptions();
 
   @Option(
@@ -35,10 +39,10 @@ final class FormCommand implements Callable<Integer> {
       names = "--accept-loss",
       description =
           "Also form a region that has lost every disk, though another region still holds its"
-              + " events. Those are then lost for good, and every viewer of its topics reloads.")
+              + " events, or does not answer. Those events are then lost for good, and every viewer of its topics reloads.")
   private boolean acceptsLoss;
 
-  /** The regions go side by side, so that one which is down holds up no other. */
+  /** The regions go side by side, so that one which is refused or slow holds up no other. */
   @Override
   public Integer call() throws Exception {
     Config config = options.config();
@@ -56,20 +60,51 @@ final class FormCommand implements Callable<Integer> {
   }
 
   private int form(Config config, Region region) throws InterruptedException {
-    if (hasFormed(config, region)) {
-      System.out.println(region + " has formed already; `lantern status` shows how it is.");
-      return 0;
+    switch (check(config, region)) {
+      case FormingCheck.Formed _ -> {
+        System.out.println(region + " has formed already; `lantern status` shows how it is.");
+        return 0;
+      }
+      case FormingCheck.Lost(var holder) when !acceptsLoss -> {
+        return refuse(
+            "%s has formed before, and %s still holds its events. Start its replicas on their own folders. If those are lost, add --accept-loss: its topics then start again, and every viewer reloads"
+                .formatted(region, holder));
+      }
+      case FormingCheck.Unknown(var silent) when !acceptsLoss -> {
+        return refuse(
+            "cannot tell whether %s has formed before (%s: %s). To form it anyway, add --accept-loss"
+                .formatted(region, silent.id(), silent.error()));
+      }
+      default -> {
+        System.out.println("Forming " + region + ", as soon as all its replicas are up.");
+        var order = new Change.Form(config.topology().replicas(region), acceptsLoss);
+        return options.carryOut(config, region, order, region + " has formed.");
+      }
     }
-    System.out.println("Forming " + region + ", as soon as all its replicas are up.");
-    var order = new Change.Form(config.topology().replicas(region), acceptsLoss);
-    return options.carryOut(config, region, order, region + " has formed.");
   }
 
-  private static boolean hasFormed(Config config, Region region) {
+  /** Waits for the answers that it needs, unless the loss is accepted. */
+  private FormingCheck check(Config config, Region region) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + options.timeout().toNanos();
     try (var client = new AdminClient(config)) {
-      return client.view(region, Credentials.forAdmin(config)).states().stream()
-          .flatMap(state -> state.lanes().stream())
-          .anyMatch(lane -> lane.committedThrough() > 0);
+      for (boolean isFirst = true; ; isFirst = false) {
+        var check = FormingCheck.of(client.view(Credentials.forAdmin(config)), region);
+        if (!(check instanceof FormingCheck.Unknown(var silent))
+            || acceptsLoss
+            || System.nanoTime() - deadlineNanos > 0) return check;
+        if (isFirst) {
+          System.out.println(
+              Terminal.oneLine(
+                  "Waiting to hear whether %s is new (%s: %s)."
+                      .formatted(region, silent.id(), silent.error())));
+        }
+        Thread.sleep(ASK_EVERY);
+      }
     }
+  }
+
+  private static int refuse(String why) {
+    System.err.println("refused: " + Terminal.oneLine(why));
+    return 1;
   }
 }

@@ -405,6 +405,11 @@ public final class Replica {
         relay.report(),
         foreignLanes.report(),
         upgrade.report(nowNanos),
+        lanes.stream()
+            .filter(lane -> lane.log().committedThrough() > 0)
+            .map(lane -> lane.id().home())
+            .distinct()
+            .toList(),
         applied);
   }
 }

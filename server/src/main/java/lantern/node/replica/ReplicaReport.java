@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param notReady why it takes no clients, and what to do; null when it is ready
  * @param sickness why it leaves its duties to its neighbours
  * @param detouredHomes those that it publishes to through a neighbour
+ * @param heldHomes those of whose lanes it holds a committed entry
  * @param eventsApplied for each home, since the process started
  */
 public record ReplicaReport(
@@ -29,6 +30,7 @@ public record ReplicaReport(
     RelayReport relay,
     ColumnReport column,
     UpgradeReport upgrade,
+    List<Region> heldHomes,
     Map<Region, Long> eventsApplied) {
 
   /** Why a rolling restart should not yet go on from this replica to the next. */

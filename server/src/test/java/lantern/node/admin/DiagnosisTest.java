@@ -69,7 +69,7 @@ class DiagnosisTest {
 
   @Test
   void aDiskThatRefusesWritesIsCalledNeitherFullNorHung() {
-    sydney.disk = new ReplicaState.Disk("full", 0, 50_000_000_000L, true, "on");
+    sydney.disk = new ReplicaState.Disk("full", 0, 50_000_000_000L, true, "on", List.of());
     sydney.secondIsSick = "its disk hangs; check the device";
     sydney.homes = List.of(new Home("sydney", "cut_off", 9000L, 0, 0, 0, 0));
     assertProblems(

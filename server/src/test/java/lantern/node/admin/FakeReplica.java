@@ -129,6 +129,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             relay,
             column,
             upgrade,
+            List.of(),
             Map.of()));
   }
 
