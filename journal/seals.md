@@ -37,6 +37,7 @@ Instead all replicas seal the same entries, one for each 2 s of a lane's clock. 
 ## Wrong guesses
 
 - The first design ended an epoch whenever a signed seal said that a later epoch had replaced it. A drill on backups draws such an epoch under the same key, so one of its clients could have reset the real home. The seal now says where the former epoch ended, and counts only if this history went back from there.
+- A seal first named only the one epoch before its own. A tester changed the epoch twice after a snapshot, and 24 of 24 cursors were given twice. A seal now names three. Naming all 16 that a lineage remembers would take over 3,000 characters. Trusting a later date instead would need no list, but a drill's epoch has a later date too, so it would end a sound epoch.
 - The prototype ended "the leader's epoch". With a new epoch written but not yet committed, a second witness would have ended that one too. A claim is now judged only when all that was written has committed.
 - Answering the `heartbeat` request with its usual `ping` would have sent a returning viewer's first answers before its replay, in a write of their own. A request with `seal` gets no `ping`.
 - The first test on real processes restored a rollback guard that `lantern dev` does not use. The real guard caught the rollback, and one test passed with no seal involved. Each test now asserts first that the home alone gives the lost cursor out again.

@@ -13,7 +13,6 @@ import lantern.base.cluster.LaneId;
 import lantern.base.log.Entry;
 import lantern.base.seal.Seal;
 import lantern.base.seal.SealedEntry;
-import lantern.base.seal.SealedEntry.EpochEnd;
 import lantern.base.topic.Epoch;
 
 /**
@@ -85,7 +84,7 @@ final class SealJudge {
   private Entry entryOf(Seal seal, int lane) {
     var it = seal.entries().get(lane);
     return committed.get(
-        new SealedEntry(it.epoch(), it.position(), it.term(), it.chain(), EpochEnd.NONE));
+        new SealedEntry(it.epoch(), it.position(), it.term(), it.chain(), List.of()));
   }
 
   /** Newest first, as far back as this world wrote it. */
@@ -98,6 +97,6 @@ final class SealJudge {
   }
 
   private static SealedEntry nameOf(Entry entry) {
-    return SealedEntry.of(entry, EpochEnd.NONE);
+    return SealedEntry.of(entry, List.of());
   }
 }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * {@link SealKey} can tell whether its home made it.
  */
 public final class Seal {
-  /** Eight lanes take about 200, and under 400 after a new epoch. */
-  private static final int MAX_BYTES = 448;
+  /** Eight lanes take about 200, and up to 170 more for each former epoch. */
+  private static final int MAX_BYTES = 896;
 
   private static final int FORMAT = 1;
 

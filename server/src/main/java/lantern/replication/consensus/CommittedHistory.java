@@ -26,6 +26,9 @@ final class CommittedHistory {
     UNREAD
   }
 
+  /** Each adds about 190 characters to every seal of the home, for as long as it is remembered. */
+  private static final int FORMER_EPOCHS = 3;
+
   private final LaneLog log;
   private final Entry last;
   private final Lineage lineage;
@@ -42,14 +45,17 @@ final class CommittedHistory {
 
   /** The entry must be of the present epoch. */
   SealedEntry seal(Entry entry) {
-    var end = lineage.endOfFormerEpoch().end();
-    return SealedEntry.of(entry, new EpochEnd(end.epoch(), end.position(), end.term()));
+    var ends = lineage.endsOfFormerEpochs().newest(FORMER_EPOCHS).landmarks().stream();
+    return SealedEntry.of(
+        entry, ends.map(it -> new EpochEnd(it.epoch(), it.position(), it.term())).toList());
   }
 
   /** Reads no disk. This finds any rollback that a recovery followed, however long ago. */
   Finding examine(SealedEntry sealed) {
     if (!sealed.epoch().equals(last.epoch())) {
-      return hasGoneBackBefore(sealed.former()) ? Finding.LOST : Finding.SOUND;
+      return sealed.former().stream().anyMatch(this::hasGoneBackBefore)
+          ? Finding.LOST
+          : Finding.SOUND;
     }
     var theirs = new Landmark(sealed.position(), sealed.term(), sealed.epoch());
     if (sealed.position() > last.position()) return Finding.LOST;

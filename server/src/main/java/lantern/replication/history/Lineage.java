@@ -2,6 +2,7 @@ package lantern.replication.history;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.base.log.Entry;
 import lantern.base.peer.WireReader;
@@ -77,10 +78,14 @@ public record Lineage(List<Landmark> landmarks) {
     return landmarks.isEmpty() ? Landmark.of(Entry.NONE) : landmarks.getLast();
   }
 
-  /** Only the last entry of the epoch before the present one, if that is remembered. */
-  public Lineage endOfFormerEpoch() {
-    var former = landmarks.stream().filter(it -> it.position > 0 && !it.epoch.equals(end().epoch));
-    return new Lineage(former.toList()).newest(1);
+  /** Only the last entry of each earlier epoch that is remembered. */
+  public Lineage endsOfFormerEpochs() {
+    return new Lineage(
+        IntStream.range(1, landmarks.size())
+            .filter(next -> !landmarks.get(next - 1).epoch.equals(landmarks.get(next).epoch))
+            .mapToObj(next -> landmarks.get(next - 1))
+            .filter(it -> it.position > 0)
+            .toList());
   }
 
   /** Whether neither history is the start of the other. */

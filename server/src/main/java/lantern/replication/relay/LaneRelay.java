@@ -335,7 +335,7 @@ final class LaneRelay implements Children.Host {
         ownPath(),
         localLane.lane().index().isReplayingExpired(),
         DeadEpoch.isUnheard(localLane, nowNanos) && localLane.lane().index().isWhole()
-            ? context.home().lineageOf(localLane.lane()).endOfFormerEpoch()
+            ? context.home().lineageOf(localLane.lane()).endsOfFormerEpochs().newest(1)
             : Lineage.NONE);
   }
 

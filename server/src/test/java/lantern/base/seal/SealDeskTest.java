@@ -25,7 +25,8 @@ class SealDeskTest {
   @Test
   void aSealComesBackFromItsTextAndOnlyItsKeyAndHomeAcceptIt() {
     var former = new EpochEnd(new Epoch(-9), 40, 1_800_000_000_000L);
-    var entries = List.of(new SealedEntry(new Epoch(-7), 50, 1_800_000_000_001L, -3, former));
+    var entries =
+        List.of(new SealedEntry(new Epoch(-7), 50, 1_800_000_000_001L, -3, List.of(former)));
     var seal = desk.read(KEY.sign(LISBON, entries).text()).getFirst().seal();
 
     assertEquals(entries, seal.entries());
@@ -148,7 +149,7 @@ class SealDeskTest {
   }
 
   private static Seal at(long epoch, long position) {
-    var entry = new SealedEntry(new Epoch(epoch), position, 1, 0, EpochEnd.NONE);
+    var entry = new SealedEntry(new Epoch(epoch), position, 1, 0, List.of());
     return KEY.sign(LISBON, List.of(entry));
   }
 }

@@ -8,7 +8,6 @@ import lantern.base.seal.SealAnswer;
 import lantern.base.seal.SealDesk;
 import lantern.base.seal.SealKey;
 import lantern.base.seal.SealedEntry;
-import lantern.base.seal.SealedEntry.EpochEnd;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import org.junit.jupiter.api.Test;
@@ -71,7 +70,7 @@ class OwedSealsTest {
   }
 
   private static Seal at(long position) {
-    var entry = new SealedEntry(new Epoch(1), position, 1, 0, EpochEnd.NONE);
+    var entry = new SealedEntry(new Epoch(1), position, 1, 0, List.of());
     return new SealKey(1, 2).sign(BOARD.home(), List.of(entry));
   }
 }

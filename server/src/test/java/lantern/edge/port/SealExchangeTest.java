@@ -12,7 +12,6 @@ import lantern.base.seal.Seal;
 import lantern.base.seal.SealAnswer;
 import lantern.base.seal.SealKey;
 import lantern.base.seal.SealedEntry;
-import lantern.base.seal.SealedEntry.EpochEnd;
 import lantern.base.topic.Epoch;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -99,7 +98,7 @@ class SealExchangeTest {
   }
 
   private static Seal at(long position) {
-    var entry = new SealedEntry(new Epoch(1), position, 1, 0, EpochEnd.NONE);
+    var entry = new SealedEntry(new Epoch(1), position, 1, 0, List.of());
     return new SealKey(1, 2).sign(LISBON, List.of(entry));
   }
 }

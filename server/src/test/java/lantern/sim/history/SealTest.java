@@ -141,12 +141,24 @@ class SealTest {
 
   @Test
   void aSealOfTheNextEpochEndsOneThatASnapshotBroughtBack() {
+    assertASealEndsAnEpochThatCameBackAfter(1);
+  }
+
+  @Test
+  void soDoesOneFromThreeEpochsLater() {
+    assertASealEndsAnEpochThatCameBackAfter(3);
+  }
+
+  private void assertASealEndsAnEpochThatCameBackAfter(int newEpochs) {
     begin(3);
     var snapshots = snapshots();
     var lost = store();
     world.runFor(ofSeconds(2));
-    goBack(snapshots(), Machine::restore);
-    assertNotEquals(lost.epoch(), store().epoch());
+    for (int i = 0; i < newEpochs; i++) {
+      var before = store().epoch();
+      goBack(snapshots(), Machine::restore);
+      assertNotEquals(before, store().epoch());
+    }
     renewAt(home.getFirst());
     goBack(snapshots, Machine::restoreBlocks);
     assertEquals(lost, store());
