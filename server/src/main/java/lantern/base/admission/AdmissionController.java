@@ -172,7 +172,7 @@ public final class AdmissionController {
         outcomes -> {
           memory.giveBack(party, bytes);
           line.window.noteOut(bytes);
-          line.noteOut(party, bytes, isLight);
+          line.noteOut(waiter, bytes, isLight);
           measure(line, drafts, outcomes, entry);
           caller.answer(outcomes);
         });

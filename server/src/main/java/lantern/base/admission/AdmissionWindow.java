@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * until the queues behind the door hold the slack, and no further. The base is measured and has no
  * upper limit, so that holds however long a commit takes.
  *
- * <p>A door is in one of three states. <b>Calm</b>, it has more floor and slack, and allows for a
- * {@link Shortfall}, so a burst or an election only delays publishes. <b>Overloaded</b>, it is
- * refusing, and has the plain window. <b>Probing</b>, it is overloaded and holds the window down
- * for a {@link BaseProbe}. See design/overload.md.
+ * <p>A door is in one of three states. <b>Calm</b>, it has more slack, and allows for a {@link
+ * Shortfall}, so a burst or an election only delays publishes. <b>Overloaded</b>, it is refusing,
+ * and has the plain window. <b>Probing</b>, it is overloaded and holds the window down for a {@link
+ * BaseProbe}. See design/overload.md.
  */
 final class AdmissionWindow {
   /** No publish waits at a door for longer, so that its refusal comes within a second. */
@@ -27,11 +27,13 @@ final class AdmissionWindow {
 
   private static final double SLACK_PART = 0.6;
 
-  /** With no more than this inside, a door makes no queue worth the name. */
-  private static final long FLOOR_BYTES = 128 << 10;
+  /** With less, one busy leader would hold the whole window, and the others would idle. */
+  private static final long FLOOR_BYTES = 256 << 10;
 
-  private static final long CALM_SLACK_NANOS = MILLISECONDS.toNanos(160);
-  private static final long CALM_FLOOR_BYTES = 256 << 10;
+  /** With less than this inside, a door makes no queue worth the name. */
+  private static final long NO_QUEUE_BYTES = 32 << 10;
+
+  private static final long CALM_SLACK_NANOS = MILLISECONDS.toNanos(120);
 
   /** Another region has doors of its own, and a long way to fill. */
   private static final long CALM_FLOOR_ABROAD_BYTES = 2 << 20;
@@ -142,7 +144,7 @@ final class AdmissionWindow {
 
   Entry noteIn(long bytes, long nowNanos) {
     if (insideBytes == 0) shortfall.clear(nowNanos);
-    var entry = new Entry(nowNanos, insideBytes < FLOOR_BYTES && !isOverloaded(nowNanos));
+    var entry = new Entry(nowNanos, insideBytes < NO_QUEUE_BYTES && !isOverloaded(nowNanos));
     insideBytes += bytes;
     return entry;
   }
@@ -187,12 +189,12 @@ final class AdmissionWindow {
   private long bytes(long nowNanos) {
     if (!isOverloaded(nowNanos)) return calmBytes(nowNanos);
     if (probe == null) return plainBytes();
-    return Math.max(FLOOR_BYTES, (long) (probe.part() * bytesStoredIn(baseNanos)));
+    return Math.max(FLOOR_BYTES / 2, (long) (probe.part() * bytesStoredIn(baseNanos)));
   }
 
   private long calmBytes(long nowNanos) {
     double latestRate = Math.max(rate, rounds.storedRateSoFar(shortfall.movedAtNanos()));
-    return (isAbroad ? CALM_FLOOR_ABROAD_BYTES : CALM_FLOOR_BYTES)
+    return (isAbroad ? CALM_FLOOR_ABROAD_BYTES : FLOOR_BYTES)
         + (long) (latestRate * calmNanos())
         + shortfall.excusedBytes(bestRate, nowNanos);
   }

@@ -43,9 +43,10 @@ final class Demand {
     account.offered += bytes;
   }
 
-  void noteAdmitted(Account account, long bytes) {
-    account.admitted += bytes;
-    admittedInAll += bytes;
+  /** Half counts each way, so that shares hold while a probe lets nothing in. */
+  void noteInOrOut(Account account, long bytes) {
+    account.admitted += bytes / 2;
+    admittedInAll += bytes / 2;
     mostAdmitted = Math.max(mostAdmitted, account.admitted);
   }
 

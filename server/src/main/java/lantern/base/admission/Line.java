@@ -126,14 +126,16 @@ final class Line {
   boolean noteIn(Waiter waiter, long bytes) {
     var own = demand.of(waiter.party);
     boolean isLight = demand.isLight(own);
-    demand.noteAdmitted(own, waiter.bytes);
+    demand.noteInOrOut(own, waiter.bytes);
     own.inside += bytes;
     if (isLight) insideLightBytes += bytes;
     return isLight;
   }
 
-  void noteOut(Party party, long bytes, boolean wasLight) {
-    demand.of(party).inside -= bytes;
+  void noteOut(Waiter waiter, long bytes, boolean wasLight) {
+    var own = demand.of(waiter.party);
+    demand.noteInOrOut(own, waiter.bytes);
+    own.inside -= bytes;
     if (wasLight) insideLightBytes -= bytes;
   }
 

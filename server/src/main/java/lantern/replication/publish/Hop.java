@@ -47,6 +47,7 @@ final class Hop {
   private final Consumer<Proposal> notStored;
   private final FairQueue<String, Waiting> light = new FairQueue<>();
   private final FairQueue<String, Waiting> heavy = new FairQueue<>();
+  private final ProposalQueueLimit backlog = new ProposalQueueLimit();
   private final Map<Long, Proposal> unreplied = new LinkedHashMap<>();
 
   /** Waiting or unreplied. */
@@ -66,6 +67,7 @@ final class Hop {
   }
 
   void add(Proposal proposal, Proposal.Scope scope, long nowNanos) {
+    if (!hasWaiting()) backlog.clear();
     long own = bytesByProject.merge(proposal.project, proposal.sizeBytes, Long::sum);
     long all = light.size() + heavy.size() + unrepliedBytes + proposal.sizeBytes;
     var queue = own > LIGHT_BYTES && own * bytesByProject.size() >= all ? heavy : light;
@@ -75,8 +77,13 @@ final class Hop {
 
   /** Sends what the link has room for, and returns whether more waits. */
   boolean pump(long nowNanos) {
+    long firstId = nextId;
     pump(light, TrafficClass.LIGHT, nowNanos);
     pump(heavy, TrafficClass.HEAVY, nowNanos);
+    // Between regions a burst may well take a second, while the link's rate is being found.
+    if (tunnel == null && nextId > firstId && backlog.needsSweep(!hasWaiting(), nowNanos)) {
+      refuseIf(it -> ProposalQueueLimit.isOverdue(it.proposal, nowNanos));
+    }
     return hasWaiting();
   }
 
@@ -122,7 +129,11 @@ final class Hop {
   void shed(Predicate<LaneId> leadsTo, long nowNanos) {
     if (!hasWaiting()) return;
     takeIf(it -> !leadsTo.test(it.proposal.lane)).forEach(notStored);
-    takeIf(it -> nowNanos > it.untilNanos).forEach(it -> it.refuse(Outcome.Refused.OVERLOADED));
+    refuseIf(it -> nowNanos > it.untilNanos);
+  }
+
+  private void refuseIf(Predicate<Waiting> isChosen) {
+    takeIf(isChosen).forEach(proposal -> proposal.refuse(Outcome.Refused.OVERLOADED));
   }
 
   private List<Proposal> takeIf(Predicate<Waiting> isChosen) {

@@ -44,6 +44,7 @@ final class Sequencer {
   private final Consumer<Proposal> notStored;
   private final int projectBatchBytes;
   private final FairQueue<String, Proposal> waiting = new FairQueue<>();
+  private final ProposalQueueLimit backlog = new ProposalQueueLimit();
 
   /** Used by the worker, so only between batches here. */
   private final Numbering.Limits limits;
@@ -74,6 +75,7 @@ final class Sequencer {
   }
 
   void add(Proposal proposal) {
+    if (waiting.isEmpty()) backlog.clear();
     if (!proposal.project.equals(lastProject)) sharedUntilNanos = proposal.deadlineNanos;
     lastProject = proposal.project;
     waiting.add(proposal.project, proposal, proposal.sizeBytes);
@@ -151,6 +153,11 @@ final class Sequencer {
     limits.topics().update(nowNanos);
     var places =
         waiting.take(BATCH_BYTES, nowNanos < sharedUntilNanos ? projectBatchBytes : BATCH_BYTES);
+    if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
+      waiting
+          .takeIf(it -> ProposalQueueLimit.isOverdue(it, nowNanos))
+          .forEach(it -> it.refuse(Refused.OVERLOADED));
+    }
     var proposals = places.stream().map(place -> place.item().drafts).toList();
     var index = lane.index();
     var epoch = lane.committed().epoch();
