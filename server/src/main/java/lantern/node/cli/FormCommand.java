@@ -60,27 +60,25 @@ final class FormCommand implements Callable<Integer> {
   }
 
   private int form(Config config, Region region) throws InterruptedException {
-    switch (check(config, region)) {
+    return switch (check(config, region)) {
       case FormingCheck.Formed _ -> {
         System.out.println(region + " has formed already; `lantern status` shows how it is.");
-        return 0;
+        yield 0;
       }
-      case FormingCheck.Lost(var holder) when !acceptsLoss -> {
-        return refuse(
-            "%s has formed before, and %s still holds its events. Start its replicas on their own folders. If those are lost, add --accept-loss: its topics then start again, and every viewer reloads"
-                .formatted(region, holder));
-      }
-      case FormingCheck.Unknown(var silent) when !acceptsLoss -> {
-        return refuse(
-            "cannot tell whether %s has formed before (%s: %s). To form it anyway, add --accept-loss"
-                .formatted(region, silent.id(), silent.error()));
-      }
+      case FormingCheck.Lost(var holder) when !acceptsLoss ->
+          refuse(
+              "%s has formed before, and %s still holds its events. Start its replicas on their own folders. If those are lost, add --accept-loss: its topics then start again, and every viewer reloads"
+                  .formatted(region, holder));
+      case FormingCheck.Unknown(var silent) when !acceptsLoss ->
+          refuse(
+              "cannot tell whether %s has formed before (%s: %s). To form it anyway, add --accept-loss"
+                  .formatted(region, silent.id(), silent.error()));
       default -> {
         System.out.println("Forming " + region + ", as soon as all its replicas are up.");
         var order = new Change.Form(config.topology().replicas(region), acceptsLoss);
-        return options.carryOut(config, region, order, region + " has formed.");
+        yield options.carryOut(config, region, order, region + " has formed.");
       }
-    }
+    };
   }
 
   /** Waits for the answers that it needs, unless the loss is accepted. */
