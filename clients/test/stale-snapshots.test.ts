@@ -1,14 +1,15 @@
 // A home goes back to a backup, while a cache still serves snapshots from before.
 
 import { deepEqual, equal } from 'node:assert/strict';
-import { cpSync, rmSync } from 'node:fs';
+import { cpSync, renameSync, rmSync } from 'node:fs';
 import { join } from 'node:path';
-import { test } from 'node:test';
+import { type TestContext, test } from 'node:test';
 import { Lantern, Publisher, type Snapshot } from 'lantern-client';
 import WebSocket from 'ws';
 import { Cluster, until } from './cluster.ts';
 
-test('a new page believes an old snapshot only of a board that has not been edited since', async (t) => {
+/** One board is edited after the first restore. Any later restore loses nothing. */
+async function checkOldSnapshots(t: TestContext, restores: number) {
   const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1', '--gateways', '1');
   t.after(() => cluster.stop());
   const [replica] = cluster.addresses('lisbon') as [string];
@@ -16,6 +17,11 @@ test('a new page believes an old snapshot only of a board that has not been edit
     join(cluster.folder, 'dev/data/lisbon-1'),
     join(cluster.folder, 'backup'),
   ];
+  const backUp = () => cpSync(folder, backup, { recursive: true });
+  function restore() {
+    rmSync(folder, { recursive: true });
+    renameSync(backup, folder);
+  }
   const publish = (topic: string) => new Publisher({ addresses: [replica] }).publish(topic, 1);
   async function whileStopped(work: () => void) {
     await cluster.control('kill', 'lisbon-1');
@@ -24,20 +30,24 @@ test('a new page believes an old snapshot only of a board that has not been edit
   }
   const quiet = await publish('lisbon/quiet');
   await publish('lisbon/edited');
-  await whileStopped(() => cpSync(folder, backup, { recursive: true }));
+  await whileStopped(backUp);
   const lost = await publish('lisbon/edited');
-  await whileStopped(() => {
-    rmSync(folder, { recursive: true });
-    cpSync(backup, folder, { recursive: true });
-  });
+  await whileStopped(restore);
   const fresh = await publish('lisbon/edited');
   equal(fresh.seq, lost.seq);
+  for (let done = 1; done < restores; done++) {
+    await whileStopped(() => {
+      backUp();
+      restore();
+    });
+  }
+  const headOn = async (address: string) =>
+    (await (await fetch(`${address}/v1/history?topic=lisbon/edited`)).json()).cursor;
+  const head = await headOn(replica);
+  equal(head === fresh.cursor, restores === 1);
 
   for (const address of cluster.addresses('lisbon')) {
-    await until('it has the new event', async () => {
-      const history = await fetch(`${address}/v1/history?topic=lisbon/edited`);
-      return (await history.json()).cursor === fresh.cursor;
-    });
+    await until('it has the new event', async () => (await headOn(address)) === head);
     const lantern = new Lantern({ addresses: [address], WebSocket });
     t.after(() => lantern.close());
     function open(topic: string, cached: Snapshot) {
@@ -60,4 +70,11 @@ test('a new page believes an old snapshot only of a board that has not been edit
     await until('the fresh snapshot is followed', () => stale.wasLive);
     lantern.close();
   }
-});
+}
+
+test('a new page believes an old snapshot only of a board that has not been edited since', (t) =>
+  checkOldSnapshots(t, 1));
+
+test('also once the epoch has changed again', { todo: 'known bug stale-snapshot-believed' }, (t) =>
+  checkOldSnapshots(t, 2),
+);

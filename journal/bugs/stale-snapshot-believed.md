@@ -34,5 +34,10 @@ An earlier guess here was that this needs a new format on disk. The marks are he
 
 ## Left to the user
 
-- With no `cursor`, a stale `{seq: 5}` is the very answer that a fresh one is. No fix is possible, and a test in `follow.test.ts` asserts it.
-- A cache may outlive two changes of epoch, with the edit between them. Naming the epoch of the last event would show that if the snapshot is level with the topic, and was not built. If the snapshot is ahead, it looks like a right one whose last events were lost.
+With no `cursor`, a stale `{seq: 5}` is the very answer that a fresh one is. No fix is possible, and a test in `follow.test.ts` asserts it.
+
+## Still open
+
+A cache may outlive two changes of epoch, with the edit between them. Naming the epoch of the last event would show that if the snapshot is level with the topic, and was not built. If the snapshot is ahead, it looks like a right one whose last events were lost.
+
+This case was first listed as left to the user. It has a fix left to try, so it is a known issue again, with a marked test in `stale-snapshots.test.ts`.

@@ -147,7 +147,7 @@ class ThinHostTest {
   @ParameterizedTest
   @ValueSource(ints = {100, 0})
   void aThinLinkIsBlamedOnNoReplica(int queueMillis) {
-    assertEquals(0, Figures.medianOf(7, seed -> secondsWithLanesMoved(seed, queueMillis)));
+    assertEquals(0, Figures.of(7, seed -> secondsWithLanesMoved(seed, queueMillis)).median());
   }
 
   @Test

@@ -9,8 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.stream.LongStream;
 import lantern.KnownBug;
 import lantern.sim.Delays;
 import lantern.sim.Feeds;
@@ -27,6 +25,8 @@ import org.junit.jupiter.api.Test;
 class HealingTest {
   private static final int FEED = 2_000_000;
 
+  private static final long SHORT_CUT_MILLIS = 5000 / 4 + 1000;
+
   /** Headers take a tenth of a link of ten feeds, which leaves eight to spare. */
   private static final long LONG_CUT_MILLIS = 30_000 / 8 + 1000;
 
@@ -41,7 +41,8 @@ class HealingTest {
 
   @Test
   void withRoomToSpareNewEventsWaitLittleLongerThanTheBacklogTakes() {
-    assertBelow(5000 / 4 + 1000, Figures.medianOf(5, seed -> p99AfterCut(seed, 5, 5)));
+    Figures.of(5, seed -> p99AfterCut(seed, 5, 5))
+        .assertBelow(SHORT_CUT_MILLIS, SHORT_CUT_MILLIS + 400);
   }
 
   @Test
@@ -55,20 +56,16 @@ class HealingTest {
   /** About half of all seeds miss the aim. None may miss it by more than a round trip. */
   @Test
   void aLongCutIsClearedAtTheLinksRate() {
-    var millis = p99sAfterALongCut();
+    var millis = Figures.of(6, seed -> p99AfterCut(seed, 10, 30));
 
-    assertBelow(LONG_CUT_MILLIS, millis.getMin());
-    assertBelow(LONG_CUT_MILLIS + 400, millis.getMax());
+    assertBelow(LONG_CUT_MILLIS, millis.least());
+    assertBelow(LONG_CUT_MILLIS + 400, millis.most());
   }
 
   @Test
   @KnownBug("healing-misses-its-aim")
   void whateverTheSeed() {
     for (long seed = 1; seed <= 6; seed++) assertBelow(LONG_CUT_MILLIS, p99AfterCut(seed, 10, 30));
-  }
-
-  private LongSummaryStatistics p99sAfterALongCut() {
-    return LongStream.rangeClosed(1, 6).map(seed -> p99AfterCut(seed, 10, 30)).summaryStatistics();
   }
 
   private long p99AfterCut(long seed, double room, int cutSeconds) {

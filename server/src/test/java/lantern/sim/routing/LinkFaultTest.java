@@ -129,7 +129,7 @@ class LinkFaultTest {
 
   @Test
   void theOnlyLinkLosesOneInTwoHundred() {
-    assertBelow(300, Figures.medianOf(5, this::p99WithLoss));
+    Figures.of(5, this::p99WithLoss).assertBelow(300, 600);
   }
 
   private long p99WithLoss(long seed) {
@@ -177,7 +177,7 @@ class LinkFaultTest {
 
   @Test
   void aVeryThinLinkWithALargeBacklogIsKeptBusy() {
-    assertBelow(Figures.medianOf(7, this::bytesOverAVeryThinLink), 20 * 50_000 / 3);
+    Figures.of(7, this::bytesOverAVeryThinLink).assertAbove(20 * 50_000 / 3, 20 * 50_000 / 4);
   }
 
   private long bytesOverAVeryThinLink(long seed) {

@@ -74,8 +74,8 @@ class PlanningTest {
   void twoHomesBurstWhileEveryEgressIsCapped() {
     var bursts = LongStream.rangeClosed(1, 5).mapToObj(PlanningTest::burstOfTwoHomes).toList();
 
-    assertBelow(1000, Figures.median(bursts.stream().mapToLong(Burst::laterLagMillis)));
-    assertBelow(2000, Figures.median(bursts.stream().mapToLong(Burst::p99Millis)));
+    new Figures(bursts.stream().mapToLong(Burst::laterLagMillis)).assertBelow(1000, 2000);
+    new Figures(bursts.stream().mapToLong(Burst::p99Millis)).assertBelow(2000, 4000);
   }
 
   private record Burst(long laterLagMillis, long p99Millis) {}

@@ -133,7 +133,7 @@ public class RoutingTest {
 
   @Test
   void withNoWayRoundAThinLinkLagsAndIsNotCutOff() {
-    assertBelow(18_000, Figures.medianOf(15, RoutingTest::lagBehindAThinLink));
+    Figures.of(15, RoutingTest::lagBehindAThinLink).assertBelow(18_000, 19_500);
   }
 
   private static long lagBehindAThinLink(long seed) {

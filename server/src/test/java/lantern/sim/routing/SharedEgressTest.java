@@ -4,7 +4,6 @@ import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.OREGON;
 import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.stream.Stream;
 import lantern.KnownBug;
@@ -30,8 +29,7 @@ class SharedEgressTest {
   }
 
   private static void assertOthersStayLive(long egressRate) {
-    long lagMillis = Figures.medianOf(5, seed -> worstLagOfOthers(seed, egressRate));
-    assertTrue(lagMillis < 1250, lagMillis + " ms behind");
+    Figures.of(5, seed -> worstLagOfOthers(seed, egressRate)).assertBelow(1250, 2500);
   }
 
   private static long worstLagOfOthers(long seed, long egressRate) {

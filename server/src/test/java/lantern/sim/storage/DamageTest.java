@@ -164,17 +164,8 @@ class DamageTest {
   void aHomesOnlyCopyKeepsWhatIsLeftWhenItsOldestEventsAreLost() {
     begin(Settings.of(1).withRetention(ofSeconds(60), ofMinutes(30)));
     world.author.fields = 2_000;
-    var cursors = new ArrayList<Cursor>();
     var machine = world.machines.getFirst();
-    // Topics' numbers survive only if the segments that are left reach back to a checkpoint.
-    Supplier<Long> checkpoint =
-        () -> machine.disk.volume.births().get("index/lisbon.0/newer.heads");
-    for (Long last = null; cursors.size() < 80 || Objects.equals(last, checkpoint.get()); ) {
-      assertTrue(cursors.size() < 200, "a checkpoint comes");
-      last = checkpoint.get();
-      cursors.add(store());
-      world.runFor(ofSeconds(1));
-    }
+    var cursors = storeUntilACheckpoint(machine);
     var segments = segments(machine.kill());
     segments.subList(0, segments.size() - 4).forEach(machine.disk.volume::unlink);
     world.settle();
@@ -184,6 +175,36 @@ class DamageTest {
     assertInstanceOf(Topics.Page.Expired.class, read(machine, lost));
     assertInstanceOf(Topics.Page.Events.class, read(machine, cursors.get(cursors.size() - 2)));
     assertEquals(lost.epoch(), store().epoch());
+  }
+
+  @Test
+  void andIfThatReachesBackToNoCheckpointItGivesNoCursorTwice() {
+    begin(Settings.of(1).withRetention(ofSeconds(60), ofMinutes(30)));
+    world.author.fields = 2_000;
+    var machine = world.machines.getFirst();
+    storeUntilACheckpoint(machine);
+    for (int i = 0; i < 200; i++) store();
+    var last = store();
+    var segments = segments(machine.kill());
+    segments.subList(0, segments.size() - 1).forEach(machine.disk.volume::unlink);
+    world.judge.excuseLoss(machine.region);
+    world.settle();
+
+    assertNotEquals(last.epoch(), store().epoch());
+  }
+
+  /** Topics' numbers survive only if the segments that are left reach back to a checkpoint. */
+  private List<Cursor> storeUntilACheckpoint(Machine machine) {
+    var cursors = new ArrayList<Cursor>();
+    Supplier<Long> checkpoint =
+        () -> machine.disk.volume.births().get("index/lisbon.0/newer.heads");
+    for (Long last = null; cursors.size() < 80 || Objects.equals(last, checkpoint.get()); ) {
+      assertTrue(cursors.size() < 200, "a checkpoint comes");
+      last = checkpoint.get();
+      cursors.add(store());
+      world.runFor(ofSeconds(1));
+    }
+    return cursors;
   }
 
   private Cursor store() {
