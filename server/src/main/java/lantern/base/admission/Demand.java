@@ -21,6 +21,7 @@ final class Demand {
   }
 
   private final Map<Party, Account> accounts = new HashMap<>();
+  private long mostOffered;
   private long mostAdmitted;
   private long admittedInAll;
   private long offeredByTheLight;
@@ -41,6 +42,7 @@ final class Demand {
   void noteOffered(Account account, long bytes) {
     if (asksLittle(account)) offeredByTheLight += bytes;
     account.offered += bytes;
+    mostOffered = Math.max(mostOffered, account.offered);
   }
 
   /** Half counts each way, so that shares hold while a probe lets nothing in. */
@@ -51,7 +53,8 @@ final class Demand {
   }
 
   /**
-   * It asks for under half of what the busiest party gets, so a fair share has room for it. If such
+   * It asks for under half of what the busiest party gets, so a fair share has room for it. Beside
+   * one that asks for eight times as much, anything under what that one gets will do. If such
    * parties are so many that they alone ask for more than is stored, none counts as light.
    */
   boolean isLight(Account account) {
@@ -59,13 +62,14 @@ final class Demand {
   }
 
   private boolean asksLittle(Account account) {
-    return 2 * account.offered < mostAdmitted;
+    return account.offered < Math.clamp(mostOffered / 8, mostAdmitted / 2, mostAdmitted);
   }
 
   void advanceTo(long nowNanos) {
     long halvings = Math.min((nowNanos - halvedAtNanos) / HALF_LIFE_NANOS, Long.SIZE - 1);
     if (halvings <= 0) return;
     halvedAtNanos = nowNanos;
+    mostOffered >>= halvings;
     mostAdmitted >>= halvings;
     admittedInAll >>= halvings;
     offeredByTheLight >>= halvings;
