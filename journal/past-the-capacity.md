@@ -1,6 +1,6 @@
 # Past the capacity: one door, and a budget for refusing
 
-[The design notes](../design/overload.md) describe what was built. It replaces the rules for floods in [shedding by project](shedding-by-project.md).
+[The design notes](../design/overload.md) describe what was built. It replaces the rules for floods in [shedding by project](shedding-by-project.md). The window has since given way to [one that suits any commit time](a-window-for-any-commit-time.md).
 
 ## The problem
 

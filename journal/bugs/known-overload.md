@@ -15,11 +15,11 @@ With both fixes, and one for uneven leaders that was later taken back, the 10 se
 
 **Wrong guess.** Seed 115 was put down to topics that fall unevenly on the lanes. That only leaves it less to spare.
 
-**Tests.** `DoorTest.retriesTakeWhatIsLeftAndCostNoFirstAttemptItsPlace`, and `#aFewLargeRetriesDoNotEndAnOverload`.
+**Tests.** `AdmissionControllerTest.retriesTakeWhatIsLeftAndCostNoFirstAttemptItsPlace`, and `#aFewLargeRetriesDoNotEndAnOverload`.
 
 **Cost.** A retry is refused a little sooner. What is stored during the overload itself did not change in the seeds that were compared.
 
-## Late on real processes (open)
+## Late on real processes (mostly fixed)
 
 Three replicas that share one core of a busy machine still refuse late. In one run before these fixes, 1,487 of 12,723 refusals took over 1 s, 235 of 17,558 answers took over 5 s, and a quiet project failed in 154 of 505 publishes. The late refusals took about 3.3 s, which is a publish's deadline, so they came from behind the door. After the fixes it was no better: 820 of 2,735, and 274 of 4,708.
 
@@ -27,6 +27,8 @@ In that second run the home stored almost nothing for the flood's first 8 s, and
 
 **One cause** shows in the simulator. Until a door knows of an overload, it takes the home to store 10 MB/s, and lets in about 1 MB. A home that stores a tenth of that needs seconds for its doors' windows, and refuses at the deadline.
 
-**Not tried.** A smaller first window would refuse the bursts and slow hosts that [ordinary-load-refused](ordinary-load-refused.md) is about. Even the least window is about a second's work for such a home.
+**Fix.** [The new window](../a-window-for-any-commit-time.md) presumes no rate, and lets nothing go round it. A publish that has waited 700 ms is refused at the door.
 
-**Test.** `SuddenFloodTest`, which is marked. Its slowest refusal takes 2.9 s.
+**Left.** A home that stalls for seconds in a flood still refuses at the deadline what had gone in before. From another region, a refusal can take a little over a second: 2 of the first 26 `spike` seeds had one of up to 1.1 s.
+
+**Test.** `SuddenFloodTest`. Its slowest refusal took 2.9 s before.

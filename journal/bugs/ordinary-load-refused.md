@@ -1,6 +1,6 @@
 # The door refuses a load that the home could store
 
-**Found by** a model checking which tests had been eased. Three cases of `DoorTest` threw refusals away. All three are of the door in front of a model of a home, and were not tried on real processes.
+**Found by** a model checking which tests had been eased. Three cases of `AdmissionControllerTest` threw refusals away. All three are of the door in front of a model of a home, and were not tried on real processes.
 
 | Scene | Refused | Cause | Fix |
 |---|---|---|---|
@@ -12,6 +12,6 @@
 
 **Overloads** fare about the same. Of 24 new seeds, 1 fails, and 2 did before. Of the 9 that had each failed on some build, 4 fail, and 2 did before; with only the first fix 2 do, and with only the third 1. I traced two failures. In both the home was storing steadily, but the calm load and the last retries together were still over that rate. So `known-overload` stays open.
 
-**Tests.** `DoorTest`, whose cases now count every refusal, and from one second after an overload.
+**Tests.** `AdmissionControllerTest`, whose cases now count every refusal, and from one second after an overload.
 
 **Cost.** In the first few rounds of a flood, a quiet project may wait behind it for the full 80 ms. After a far home stalls, an overload there is seen up to 1.5 s later.

@@ -14,7 +14,7 @@ On real processes, with three replicas at 100 ms and one at 60 ms, nothing was r
 
 **Wrong guesses.**
 - Counting hosts as slow from a mean of 150 ms, in place of 400. That was judged by the faulty test. It was not tried again, since it would also widen the window of a small home whose queue is the door's own.
-- Adding the spread to the quickest answer, which widens both terms. A far home's answers then took 886 ms of `DoorTest`'s 750.
-- Letting retries fill half of the spread and 40 ms. Bursts spread answers too, and 28 first attempts lost their places in `DoorTest`.
+- Adding the spread to the quickest answer, which widens both terms. A far home's answers then took 886 ms of `AdmissionControllerTest`'s 750.
+- Letting retries fill half of the spread and 40 ms. Bursts spread answers too, and 28 first attempts lost their places in `AdmissionControllerTest`.
 
 **Cost.** In an overload, a home whose quickest answer is over 27 ms may hold up to 170 ms more in its queues. Faster homes, and doors that are not overloaded, do as before.

@@ -20,7 +20,7 @@ That cause has not shown on real processes. A home of one with fsyncs of 1.2 or 
 
 **Cost.** One more field in the heartbeat, and up to five more heartbeats a second from a disk whose fsyncs take over 200 ms. When slow disks go on to hang, the 1.9 s count from the start of the fsync that hangs, which can be 200 ms after the last commit.
 
-**Left.** Where the leaders' own disks are that slow, lanes change leaders again and again, and each change takes several fsyncs. Why they change was not traced. And with fsyncs of 900 ms, 1 publish of 100 got 429 after waiting 2.9 s for its turn.
+**Left.** Where the leaders' own disks are that slow, lanes change leaders again and again, and each change takes several fsyncs. They change because an fsync of over 1.5 s counts as a hung disk: each leader in turn falls sick, and hands its lanes to one that is about to. With those handovers switched off, one simulated run of 400 publishes had no 503, where it had 191, but 82 got 504. So the cure belongs to the judging of hosts, and not to admission. And with fsyncs of 900 ms, 1 publish of 100 got 429 after waiting 2.9 s for its turn.
 
 **Wrong guesses.** That nothing tells slow disks from hung ones within 2 s: each fsync that ends does. That the changes of leader came from fsyncs which `DiskWatch` does not see, such as a trim's: counting them changed nothing.
 

@@ -4,7 +4,7 @@
 
 | What | Fix | Test |
 |---|---|---|
-| A far home that filled `publish_bytes` made the door treat healthy homes as overloaded | Only the home that holds most at that door is | `DoorTest` |
+| A far home that filled `publish_bytes` made the door treat healthy homes as overloaded | Only the home that holds most at that door is | `AdmissionControllerTest` |
 | A `"key"` inside an event's data made first attempts look like retries, which give way | Only the event's own member counts | `OpeningTest` |
 | A spill write that had failed or hung was shared with later readers of that event, who were then closed | They get a copy of their own | `SpillBufferTest` |
 | History readers with a valid token lost their held input first, as if they had none | They count under their user and project | None |

@@ -1,0 +1,73 @@
+# A window for any commit time
+
+[The design notes](../design/overload.md) describe what was built. It replaces the window of [past the capacity](past-the-capacity.md).
+
+## The problem
+
+With fsyncs of 220 ms, [a spike of 3 s left most of the usual load refused](bugs/spike-on-slow-disks-lasts.md) for 96 s. The window believed a home's answers to take at most 550 ms with no queue. A slower home was allowed a little less each round than it had in flight, and the refusals kept the overload going. That had been patched twice, each time with a higher cap.
+
+## The model
+
+A door lets in `floor + rate × (base + slack)`. The rate is what the home stores for it, and the base is an answer's time with no queue. The first refusal begins an overload, in which the slack is shorter, and probes measure the base by holding the window below what the home can store. A calm door also allows for what a stalled home has fallen short. Nothing goes round the window. No part of it knows of lanes, beats or fsyncs.
+
+## Why it is stable
+
+Let an answer take `T0` with no queue, let the home store at most `C`, and write `L` for base + slack. A door with `W` in flight sees a rate of `W / T`, so its next window is `floor + W × L / T`.
+
+1. While the home is not full, `T = T0`. If `L > T0` the window grows by the factor `L / T0`, less smoothing, until the home is full.
+2. Once it is full, `T = ΣW / C`, and the windows settle at `T = L + doors × floor / C`. The floor also evens out the doors' shares.
+3. So the only way to store too little is `L ≤ T0`. Answers are then not near the base, which means within a third of the slack. So a probe begins within four answers' time, and six later it sets the base to what it measured. Nothing caps that, and the slack is positive, so case 1 holds again.
+4. The base may be too long. A probe's answers are then quicker than the base, and it halves the window until they stop getting quicker.
+5. An overload cannot keep itself going for long: by 1 and 3 the door comes to store any load that the home can, and then refuses nothing.
+
+All times are counted in answers, so the argument does not depend on the commit time. Two things do. The slack stops at 700 ms, because a publish must be written within 3 s, so past a base of about a second the window grows more slowly. And fsyncs of about a second fail for [another reason](bugs/slow-syncs-get-503.md).
+
+**What is not proved** is that the base stays short behind many doors. One door cannot tell the others' queue from a slow home, so each may raise its base to the others' `L`. Each raise makes the next probe hold three times as long, which slows that and empties the queue in the model. With 40 doors on a home of 20 MB/s, answers still reached 1 to 2 s in a flood of two minutes. The old window reached 6 s there.
+
+## Options
+
+Each ran in front of a model of a home with group commit, as `ModelHome` now is: fsyncs of 2 to 500 ms, near and 400 ms away, 1 or 8 lanes, and 1 to 40 doors. Figures are from one seed. "Drift" is the median answer of 10 doors on a quick home, after two minutes at three times the capacity, with 8 lanes and with 1. "Worst" is the least that one door stored after the disks slowed down in a flood, over 23 fsync times, as a share of the usual load.
+
+| Option | Drift, ms | Worst | Verdict |
+|---|---|---|---|
+| The old window | 350; 5,800 | | Refused 107,000 after floods had ended, in 40 scenes |
+| A probe holds for one interval, then raises the base | 810; 3,350 | 85% | Drifts |
+| The base may rise only by half, unless the rate has collapsed | 290; 270 | **12%** | Traps a door, as the bug did |
+| All doors probe at the same moments of the wall clock | 350; 210 | 69% | Drifts again once clocks differ by a second, and lost two unit tests |
+| Each raise triples the next hold (chosen) | 250; 430 | 65% | Refused 0 to 5,000 in those 40 scenes |
+| The home tells the door its fsync time and round trip | Not run | Not run | Answers in a flood of 40 doors took 150 ms, against 400 to 550. See below |
+
+The code of the second and third losers is in the commit "Keep two windows that lost". Later changes moved the chosen one's drift between 300 and 800 ms, so only large steps in that column mean much.
+
+A base told by the home needs no probes, and cannot drift. It was not built, because it needs new fields on three links, and it misses slowness that nobody thought to report, such as starved hosts. It is the thing to try if drift shows on a real region.
+
+## What failed, and my wrong guesses
+
+- **That a probe which outlasts the interval sees every door hold back.** That is true only for the first. Later ones form a rolling wave, and the queue never empties.
+- **Taking a silence for a longer base.** A larger batch makes a longer silence, which made a larger batch. With one lane, answers reached 30 s at 5% over the capacity. A stall now earns bytes, and teaches nothing.
+- **Silence as the only sign of a stall.** On real processes answers trickled for 2 s, and 206 publishes were refused. A door now counts what the home has fallen short of its best rate.
+- **Believing a probe's quickest step.** On real processes it read 372 ms where answers took 560, and the bug was back for 15 s.
+- **Deleting the queue limit behind the doors.** It seemed to repeat the door's work. Without it, and with a floor of 128 KiB, 10 of about 32 `overload` seeds failed: a busy leader held every door's whole window, and the others idled. Putting it back mended three of eight that were run again. The floor of 256 KiB, counting a project's share as answers come too, and learning the base only under 32 KiB mended the six quiet-project and late-answer seeds that were run after that.
+- **Half of a share as the mark of a light project.** At a door that stored little, a quiet project asked for about that much, and 3 of 32 new `overload` seeds refused it. Beside a project that asks for eight times as much, a whole share now counts. Those three then passed.
+- **A first window of 512 KiB.** Three doors gave a home of 0.45 MB/s four seconds of work, which it refused late.
+
+## Loops and constants
+
+| | Before | After |
+|---|---|---|
+| The window's constants | 20 | 20, in four classes |
+| The line's constants | 9 | 4 |
+| The window's mutable fields | 29 | 23, of which 8 in `AdmissionWindow` |
+| The line's mutable fields | 7 | 3 |
+| Ways to estimate an answer's time | 4: quickest, distance, slowness, spread | 1 |
+| Ways round the window | 3: a stall, a silence, light projects | 1: light projects |
+| "Admit?" loops | 6 | 5 |
+
+The line no longer judges stalls, silences or floods by itself, and is the window's queue. `ProposalQueueLimit`, `TopicThrottle`, `Brake` and `Turnstile` are unchanged. The last three are fixed budgets.
+
+## Costs
+
+- A flood no longer gets a shorter window for a quiet project's sake. Everyone's slack in an overload is 40 ms, where it was 80, or 8 for a flood.
+- A sudden load on a slow home is refused while the window grows, where 10 MB/s was presumed. In the model, 12 MB/s through one door with fsyncs of 220 ms lost about 7,000 publishes on both. From a cold start into an overload with answers of 1.8 s, the window needs most of a minute.
+- At 5% over the capacity, a door goes in and out of overload, and answers take up to a second.
+- A probe costs a far home 2 to 5% of its rate.
