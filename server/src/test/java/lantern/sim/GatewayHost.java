@@ -9,6 +9,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
+import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.slices.consume.Upstream;
@@ -61,10 +62,12 @@ public final class GatewayHost extends Host {
 
   private static final class Run extends Program {
     private final Upstream upstream;
+    private final Topics topics;
 
     Run(GatewayHost host) {
       super(host);
       upstream = Upstream.ofGateway(upstreamParts(), host.region, () -> Census.NONE, nowNanos());
+      topics = new ServedTopics(this::nowNanos, upstream);
       wake();
     }
 
@@ -74,7 +77,7 @@ public final class GatewayHost extends Host {
 
     @Override
     public Topics topics() {
-      return upstream;
+      return topics;
     }
 
     @Override

@@ -16,6 +16,7 @@ import lantern.base.log.Lane;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
+import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.node.replica.Controls.Change;
@@ -23,7 +24,6 @@ import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
 import lantern.node.server.Heap;
 import lantern.slices.consume.FirstSearch;
-import lantern.slices.consume.RoutedTopics;
 import lantern.slices.consume.Upstream;
 import lantern.slices.message.Electorate;
 import lantern.slices.message.Fitness;
@@ -49,7 +49,7 @@ public final class Instance extends Program {
 
   // These three are null in a region of one column.
   private Upstream upstream;
-  private RoutedTopics routed;
+  private Topics routed;
   private FirstSearch search;
 
   /** Started when the first gateway calls. */
@@ -78,7 +78,7 @@ public final class Instance extends Program {
       machine.disk.volume.closeFiles();
       throw refusal;
     }
-    this.topics = indexes.topics();
+    this.topics = new ServedTopics(this::nowNanos, indexes.topics());
     for (var id : topology.lanes()) {
       machine.logs.put(id, new WatchedLog(machine, id, disk.log(id)));
       lanes.add(new Lane(id, machine.logs.get(id), indexes.of(id)));
@@ -101,7 +101,7 @@ public final class Instance extends Program {
     world.orders.started(this);
     if (disk.column().count() > 1) {
       upstream = Upstream.ofReplica(upstreamParts(), machine.id, disk.column(), nowNanos());
-      routed = new RoutedTopics(topics, this::keptStanding, upstream);
+      routed = new ServedTopics(this::nowNanos, upstream, indexes.topics());
       search = new FirstSearch(upstream);
     }
     noteDisk();
@@ -147,7 +147,7 @@ public final class Instance extends Program {
 
   @Override
   public Freshness.Standing standing(Region home) {
-    return routed == null ? keptStanding(home) : routed.of(home);
+    return upstream == null ? keptStanding(home) : upstream.beside(this::keptStanding).of(home);
   }
 
   Freshness.Standing keptStanding(Region home) {

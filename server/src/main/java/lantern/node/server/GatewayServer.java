@@ -18,6 +18,7 @@ import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.Notation;
 import lantern.base.meter.Meters;
+import lantern.base.serve.ServedTopics;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.GatewayAdmin;
 import lantern.node.net.AddressBook;
@@ -55,7 +56,7 @@ public final class GatewayServer {
             new ClientPort.Parts(
                 topology,
                 region,
-                upstream,
+                new ServedTopics(System::nanoTime, upstream),
                 upstream,
                 upstream::publish,
                 upstream.seals(),

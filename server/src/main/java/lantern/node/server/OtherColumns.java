@@ -7,11 +7,8 @@ import lantern.base.cluster.Column;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
-import lantern.base.topic.Freshness;
-import lantern.base.topic.Topics;
 import lantern.node.net.AddressBook;
 import lantern.slices.consume.FirstSearch;
-import lantern.slices.consume.RoutedTopics;
 import lantern.slices.consume.Upstream;
 import lantern.slices.consume.UpstreamReport;
 
@@ -41,8 +38,8 @@ final class OtherColumns {
     return Optional.of(new OtherColumns(links));
   }
 
-  RoutedTopics beside(Topics kept, Freshness keptFreshness) {
-    return new RoutedTopics(kept, keptFreshness, links.core);
+  Upstream upstream() {
+    return links.core;
   }
 
   CompletableFuture<UpstreamReport> report() {

@@ -20,8 +20,9 @@ import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.log.Room;
 import lantern.base.meter.Meters;
+import lantern.base.serve.ServedTopics;
+import lantern.base.serve.TopicSource;
 import lantern.base.topic.Freshness;
-import lantern.base.topic.Topics;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.Admin;
 import lantern.node.net.AddressBook;
@@ -77,9 +78,10 @@ public final class Server {
     var others = OtherColumns.start(config, self, disk.column(), security.peerTls(), book);
     replica =
         new RunningReplica(core, config, self, disk, indexes, others, security.peerTls(), book);
-    var routed = others.map(it -> it.beside(indexes.topics(), replica));
-    Topics topics = routed.isPresent() ? routed.get() : indexes.topics();
-    Freshness freshness = routed.isPresent() ? routed.get() : replica;
+    var taken = others.map(OtherColumns::upstream);
+    var sources = Stream.concat(taken.stream(), Stream.of(indexes.topics()));
+    var topics = new ServedTopics(System::nanoTime, sources.toArray(TopicSource[]::new));
+    Freshness freshness = taken.map(it -> it.beside(replica)).orElse(replica);
     gateway =
         ClientPort.start(
             binding.of(listed.client()),

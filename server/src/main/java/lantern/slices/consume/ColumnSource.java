@@ -37,14 +37,13 @@ final class ColumnSource {
   final Share share;
   final Failover failover;
   final Filter filter;
-  final SharedReads reads;
+  final PageRequests pages = new PageRequests();
 
-  private final PageRequests pages = new PageRequests();
   private final Pacing pacing = new Pacing();
   private final Supplier<Census> census;
   private final int windowBytes;
 
-  /** The most to keep of pages for crowds, and again of dictionaries. */
+  /** The most to keep of pages' dictionaries. */
   private final long keptBytes;
 
   /** From the active replica. */
@@ -69,7 +68,6 @@ final class ColumnSource {
     this.share = share;
     this.failover = failover;
     this.filter = new Filter(share, mirror);
-    this.reads = new SharedReads(mirror, pages, keptBytes);
     this.census = census;
     this.windowBytes = windowBytes;
     this.keptBytes = keptBytes;
@@ -175,7 +173,6 @@ final class ColumnSource {
     for (var contact : failover.contacts()) {
       if (nowNanos - contact.remindAtNanos >= 0) remind(contact, nowNanos);
     }
-    reads.dropOldPages(nowNanos);
     return move.filter(_ -> before != null).map(Failover.Move::reason);
   }
 
@@ -192,7 +189,7 @@ final class ColumnSource {
   }
 
   boolean tryDrop(Topic topic) {
-    return !reads.isReading(topic) && filter.tryDrop(topic);
+    return !pages.isReading(topic) && filter.tryDrop(topic);
   }
 
   long roomForTopics() {

@@ -9,16 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import lantern.base.serve.KnownHead;
+import lantern.base.serve.TapQueue;
+import lantern.base.serve.TapQueues;
+import lantern.base.serve.Watchers;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
-import lantern.base.topic.TapQueue;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
-import lantern.base.topic.Topics;
-import lantern.base.topic.Topics.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +42,7 @@ final class Mirror {
     /** Who first asked for it, if that is known. */
     private final @Nullable String user;
 
-    private final List<Tap> taps = new ArrayList<>(1);
+    private Watchers watchers;
 
     /** Null until a replica has given the head. */
     private @Nullable Epoch epoch;
@@ -67,6 +66,7 @@ final class Mirror {
     private Item(Topic topic, @Nullable String user) {
       this.user = user;
       this.topic = topic;
+      this.watchers = Watchers.none(topic);
     }
 
     boolean hasHead() {
@@ -82,11 +82,12 @@ final class Mirror {
     }
   }
 
+  final TapQueues taps = new TapQueues(TAP_MAX_BYTES);
+
   private final TopicShares shares;
   private final Predicate<Topic> isReachable;
   private final Runnable wake;
   private final Map<Topic, Item> items = new Object2ObjectOpenHashMap<>();
-  private final List<Tap> taps = new CopyOnWriteArrayList<>();
 
   /** Watched by no tap: a client is about to, or only read history, or has just left. */
   private final Set<Item> idle = new LinkedHashSet<>();
@@ -135,17 +136,28 @@ final class Mirror {
         && epoch.equals(item.epoch);
   }
 
-  synchronized @Nullable KnownHead known(Topic topic) {
+  synchronized Optional<KnownHead> known(Topic topic) {
     var item = items.get(topic);
-    if (item == null || item.epoch == null) return null;
+    if (item == null) return Optional.empty();
     item.isUsed = true;
-    return new KnownHead(new Cursor(item.epoch, item.seq), item.resetSeq, item.unbrokenAfterSeq);
+    return item.head().map(head -> new KnownHead(head, item.resetSeq, item.unbrokenAfterSeq));
   }
 
-  Topics.Tap tap(Consumer<List<Change>> sink) {
-    var tap = new Tap(sink);
-    taps.add(tap);
-    return tap;
+  synchronized Optional<Cursor> watch(Topic topic, TapQueue tap) {
+    var item = items.get(topic);
+    if (item == null || item.epoch == null || !isReachable.test(topic)) return Optional.empty();
+    item.watchers = item.watchers.with(tap);
+    idle.remove(item);
+    return item.head();
+  }
+
+  synchronized void unwatch(Topic topic, TapQueue tap) {
+    var item = items.get(topic);
+    if (item == null || item.watchers.isEmpty()) return;
+    item.watchers = item.watchers.without(tap);
+    if (!item.watchers.isEmpty()) return;
+    item.isUsed = true;
+    idle.add(item);
   }
 
   synchronized int size() {
@@ -176,7 +188,7 @@ final class Mirror {
     item.epoch = head.epoch();
     item.seq = head.seq();
     item.unbrokenAfterSeq = head.seq();
-    tell(item, new Change.Jumped(item.topic, head));
+    item.watchers.jump(head);
     release(item);
   }
 
@@ -192,7 +204,7 @@ final class Mirror {
         "a gateway is sent every event after the head that it was given");
     item.seq++;
     item.isEditedInEpoch = true;
-    tell(item, new Change.Published(epoch, event));
+    item.watchers.publish(epoch, event);
   }
 
   /** Lets go of the clients that wait for its head, whether or not it has one. */
@@ -205,19 +217,12 @@ final class Mirror {
 
   /** Whether every tap has taken nearly all that it was given. */
   boolean hasRoom() {
-    for (var tap : taps) if (tap.changes.untakenBytes() > UNTAKEN_BYTES) return false;
-    return true;
-  }
-
-  /** Whether some tap would drop more events, each of which would then cost a read. */
-  boolean isBusy() {
-    for (var tap : taps) if (tap.isBusy) return true;
-    return false;
+    return taps.areWithin(UNTAKEN_BYTES);
   }
 
   /** Hands the taps what has changed. */
   void flush() {
-    for (var tap : taps) tap.changes.flush();
+    taps.flush();
   }
 
   /** Drops the topics that nobody has used since the last sweep, if {@code tryDrop} agrees. */
@@ -232,50 +237,6 @@ final class Mirror {
         all.remove();
       } else {
         item.isUsed = false;
-      }
-    }
-  }
-
-  private static void tell(Item item, Change change) {
-    for (int i = 0; i < item.taps.size(); i++) item.taps.get(i).changes.add(change);
-  }
-
-  private final class Tap implements Topics.Tap {
-    final TapQueue changes;
-    volatile boolean isBusy;
-
-    Tap(Consumer<List<Change>> sink) {
-      this.changes = new TapQueue(sink, TAP_MAX_BYTES);
-    }
-
-    @Override
-    public void taken(List<Change> list) {
-      changes.taken(list);
-    }
-
-    @Override
-    public void setBusy(boolean busy) {
-      isBusy = busy;
-    }
-
-    @Override
-    public Optional<Cursor> watch(Topic topic) {
-      synchronized (Mirror.this) {
-        var item = items.get(topic);
-        if (item == null || item.epoch == null || !isReachable.test(topic)) return Optional.empty();
-        if (!item.taps.contains(this)) item.taps.add(this);
-        idle.remove(item);
-        return item.head();
-      }
-    }
-
-    @Override
-    public void unwatch(Topic topic) {
-      synchronized (Mirror.this) {
-        var item = items.get(topic);
-        if (item == null || !item.taps.remove(this) || !item.taps.isEmpty()) return;
-        item.isUsed = true;
-        idle.add(item);
       }
     }
   }

@@ -8,10 +8,11 @@ import java.util.function.Consumer;
 import lantern.base.batch.PartUnpacker;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
+import lantern.base.serve.TopicSource;
+import lantern.base.topic.Topic;
 import lantern.base.topic.Topics.Page;
 import lantern.base.topic.Topics.Read;
 import lantern.slices.message.FrameBatcher;
-import lantern.slices.message.SliceMessage;
 import lantern.slices.message.SliceReply;
 import lantern.slices.message.SliceRequest;
 
@@ -30,15 +31,13 @@ final class PageRequests {
   private final ArrayDeque<Wanted> unsent = new ArrayDeque<>();
   private final Map<Long, Wanted> sent = new LinkedHashMap<>();
   private final Map<String, Integer> readsByProject = new HashMap<>();
+  private final Map<Topic, Integer> readsByTopic = new HashMap<>();
   private long urgentBytes;
   private long lastId;
 
-  /**
-   * A replica can only guess at what a page unpacks to. Events that were cut off here would have to
-   * be sent again, so a page may run over, up to this.
-   */
-  static int mostBytes(Read read) {
-    return Math.max(read.maxBytes(), Math.min(3 * read.maxBytes(), SliceMessage.PAGE_MAX_BYTES));
+  /** Its head must be kept until the page has come, since the page is judged by that. */
+  boolean isReading(Topic topic) {
+    return readsByTopic.containsKey(topic);
   }
 
   void add(Read read, Consumer<Page> answer) {
@@ -46,6 +45,7 @@ final class PageRequests {
         readsByProject.merge(read.topic().project(), 1, Integer::sum) <= QUIET_PROJECT_READS;
     boolean isUrgent = isQuiet && !read.underWay() && urgentBytes < MAX_URGENT_BYTES;
     if (isUrgent) urgentBytes += read.maxBytes();
+    readsByTopic.merge(read.topic(), 1, Integer::sum);
     unsent.add(new Wanted(read, isUrgent, answer));
   }
 
@@ -72,7 +72,8 @@ final class PageRequests {
     var page =
         switch (reply.page()) {
           case Page.Packed packed ->
-              unpacker.unpack(packed, read.withLimits(read.maxEvents(), mostBytes(read)));
+              unpacker.unpack(
+                  packed, read.withLimits(read.maxEvents(), TopicSource.mostBytes(read)));
           case Page plain -> plain;
         };
     if (page instanceof Page.Events(var events, _)
@@ -102,9 +103,13 @@ final class PageRequests {
   }
 
   private void answer(Wanted wanted, Page page) {
-    String project = wanted.read.topic().project();
-    readsByProject.computeIfPresent(project, (_, reads) -> reads == 1 ? null : reads - 1);
+    countDown(readsByProject, wanted.read.topic().project());
+    countDown(readsByTopic, wanted.read.topic());
     if (wanted.isUrgent) urgentBytes -= wanted.read.maxBytes();
     wanted.answer.accept(page);
+  }
+
+  private static <K> void countDown(Map<K, Integer> counts, K key) {
+    counts.computeIfPresent(key, (_, reads) -> reads == 1 ? null : reads - 1);
   }
 }

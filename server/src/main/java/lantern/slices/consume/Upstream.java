@@ -30,10 +30,15 @@ import lantern.base.peer.Network;
 import lantern.base.peer.TaskQueue;
 import lantern.base.peer.WireReader;
 import lantern.base.seal.SealDesk;
+import lantern.base.serve.KnownHead;
+import lantern.base.serve.TapQueue;
+import lantern.base.serve.TapQueues;
+import lantern.base.serve.TopicSource;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topic;
-import lantern.base.topic.Topics;
+import lantern.base.topic.Topics.Page;
+import lantern.base.topic.Topics.Read;
 import lantern.slices.message.Census;
 import lantern.slices.message.SliceConsumer;
 import lantern.slices.message.SliceReply;
@@ -44,10 +49,10 @@ import org.jspecify.annotations.Nullable;
  * The lanes that a process does not keep, each column's through one replica at a time. A gateway
  * takes all lanes so, and a replica those of the other columns.
  *
- * <p>{@link Topics}, {@link Freshness} and the methods that say so are safe on any thread. The rest
- * is for the thread that owns the links.
+ * <p>{@link TopicSource}, {@link Freshness} and the methods that say so are safe on any thread. The
+ * rest is for the thread that owns the links.
  */
-public final class Upstream implements Endpoint, Topics, Freshness {
+public final class Upstream implements Endpoint, TopicSource, Freshness {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(500);
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(1000);
@@ -86,7 +91,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private final Map<String, Long> moves = new TreeMap<>();
   private final AtomicLong backlogBytes = new AtomicLong();
 
-  /** The most for the backlog, and for each source's kept pages and its dictionaries. */
+  /** The most for the backlog, and for each column's kept pages and its dictionaries. */
   private final long partBytes;
 
   /** The replica that takes a gateway's publishes, which is one of those in use. */
@@ -165,7 +170,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     return hasEverySource;
   }
 
-  /** Safe on any thread. */
+  @Override
   public boolean takes(Topic topic) {
     return byLane.containsKey(topic.lane(topology));
   }
@@ -178,8 +183,12 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     return worstOf(new Standing(asOfNanos, !isReady()), home);
   }
 
-  /** The worse of that standing and those of the home's lanes that are taken. Any thread. */
-  Standing worstOf(Standing standing, Region home) {
+  /** A home is as fresh as its stalest column, kept or taken. */
+  public Freshness beside(Freshness kept) {
+    return home -> worstOf(kept.of(home), home);
+  }
+
+  private Standing worstOf(Standing standing, Region home) {
     var worst = standing;
     for (var source : sources) {
       if (!source.share.homes().contains(home)) continue;
@@ -190,11 +199,6 @@ public final class Upstream implements Endpoint, Topics, Freshness {
               worst.cutOff() || next.cutOff());
     }
     return worst;
-  }
-
-  @Override
-  public boolean fetch(Topic topic, Runnable then) {
-    return fetchFor(null, topic, then);
   }
 
   @Override
@@ -213,8 +217,13 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   }
 
   @Override
+  public Optional<KnownHead> known(Topic topic) {
+    return mirror.known(topic);
+  }
+
+  @Override
   public void read(Read read, Consumer<Page> answer) {
-    inbox.add(nowNanos -> sourceOf(read.topic()).reads.read(read, answer, nowNanos));
+    inbox.add(_ -> sourceOf(read.topic()).pages.add(read, answer));
   }
 
   @Override
@@ -223,8 +232,23 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   }
 
   @Override
-  public Tap tap(Consumer<List<Change>> sink) {
-    return mirror.tap(sink);
+  public long keptBytes() {
+    return partBytes * sources.size();
+  }
+
+  @Override
+  public TapQueues taps() {
+    return mirror.taps;
+  }
+
+  @Override
+  public Optional<Cursor> watch(Topic topic, TapQueue tap) {
+    return mirror.watch(topic, tap);
+  }
+
+  @Override
+  public void unwatch(Topic topic, TapQueue tap) {
+    mirror.unwatch(topic, tap);
   }
 
   /** Safe on any thread, like the {@code Publisher} that it stands behind. */
@@ -305,7 +329,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
 
   private void unpack(boolean isTick, long nowNanos) {
     // A replica's own lanes may keep its port busy for ever, so the others get a turn each tick.
-    boolean isBusy = mirror.isBusy() && !(consumer.isReplica() && isTick);
+    boolean isBusy = mirror.taps.isAnyBusy() && !(consumer.isReplica() && isTick);
     boolean hasRoom = mirror.hasRoom();
     for (var source : sources) source.takeStream(hasRoom, isBusy, unpacker, nowNanos);
     mirror.flush();

@@ -5,13 +5,14 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.base.serve.TopicSource;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 
 /** What passes between a gateway and a replica. A frame holds any number, each nested. */
 public sealed interface SliceMessage permits SliceRequest, SliceReply {
-  int PAGE_MAX_EVENTS = 1000;
-  int PAGE_MAX_BYTES = 512 << 10;
+  int PAGE_MAX_EVENTS = TopicSource.PAGE_MAX_EVENTS;
+  int PAGE_MAX_BYTES = TopicSource.PAGE_MAX_BYTES;
 
   static void write(Cursor cursor, WireWriter out) {
     out.int64(cursor.epoch().value()).number(cursor.seq());

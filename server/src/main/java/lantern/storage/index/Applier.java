@@ -9,8 +9,7 @@ import lantern.base.batch.TopicDigest;
 import lantern.base.batch.Unpacker;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex.Numbered;
-import lantern.base.topic.Topics.Change;
-import lantern.storage.index.Watches.Watch;
+import lantern.base.serve.Watchers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,7 @@ final class Applier implements AutoCloseable {
   private long unreadableThrough;
 
   /** Watchers that have yet to hear of a new history. Each entry tries them again. */
-  private List<Watch> untold = new ArrayList<>();
+  private List<Watchers> untold = new ArrayList<>();
 
   Applier(LaneFiles laneFiles, Watches watches, Unpacker unpacker) {
     this.laneFiles = laneFiles;
@@ -106,7 +105,7 @@ final class Applier implements AutoCloseable {
       if (flows && batch != null) watched = watches.in(batch);
     }
     if (!flows) untold = target.isServing() ? new ArrayList<>(watches.all()) : new ArrayList<>();
-    untold.removeIf(watch -> tellHead(target, watch));
+    untold.removeIf(watchers -> tellHead(target, watchers));
     if (batch == null) return true;
     if (batch.carriesDictionary()) feed.takeDictionary(entry);
     var events = takePacked(entry);
@@ -126,9 +125,9 @@ final class Applier implements AutoCloseable {
   }
 
   /** False if the head cannot be read just now. If that is for damage, the history is replaced. */
-  private static boolean tellHead(History target, Watch watch) {
-    var view = target.view(TopicDigest.of(watch.topic()));
-    view.ifPresent(it -> watch.tap().add(new Change.Jumped(watch.topic(), it.head())));
+  private static boolean tellHead(History target, Watchers watchers) {
+    var view = target.view(TopicDigest.of(watchers.topic()));
+    view.ifPresent(it -> watchers.jump(it.head()));
     return view.isPresent();
   }
 

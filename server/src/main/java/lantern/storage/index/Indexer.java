@@ -21,12 +21,11 @@ import lantern.base.log.LaneIndex;
 import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
 import lantern.base.meter.Usage;
+import lantern.base.serve.TapQueue;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
-import lantern.base.topic.TapQueue;
 import lantern.base.topic.Topic;
-import lantern.storage.index.Watches.Watch;
 import lantern.storage.replay.View;
 import org.jspecify.annotations.Nullable;
 
@@ -335,13 +334,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   /** The head that a new watcher is given, and the changes that follow, leave no gap. */
   Optional<Cursor> watch(Topic topic, TapQueue tap) {
-    return history
-        .view(TopicDigest.of(topic), _ -> watches.add(new Watch(topic, tap)))
-        .map(View::head);
+    return history.view(TopicDigest.of(topic), _ -> watches.add(topic, tap)).map(View::head);
   }
 
   void unwatch(Topic topic, TapQueue tap) {
-    watches.remove(new Watch(topic, tap));
+    watches.remove(topic, tap);
   }
 
   History history() {

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import lantern.base.batch.AppliedLane;
@@ -24,9 +23,9 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.log.LaneIndex;
 import lantern.base.meter.Usage;
-import lantern.base.topic.TapQueue;
+import lantern.base.serve.TapQueues;
+import lantern.base.serve.TopicSource;
 import lantern.base.topic.Topics;
-import lantern.base.topic.Topics.Change;
 import lantern.storage.disk.Disk;
 import lantern.storage.disk.LaneReader;
 import lantern.storage.disk.SerialExecutor;
@@ -34,7 +33,7 @@ import lantern.storage.disk.Volume;
 import lantern.storage.disk.Workers;
 import lantern.storage.replay.Replayer;
 
-/** The index of every lane, and the {@link Topics} that they add up to. */
+/** The index of every lane, and the {@link TopicSource} that they add up to. */
 public final class Indexes implements AutoCloseable {
   private static final Duration TICK_EVERY = Duration.ofMillis(500);
 
@@ -45,12 +44,12 @@ public final class Indexes implements AutoCloseable {
   private final Map<LaneId, Indexer> lanes = new LinkedHashMap<>();
   private final Map<LaneId, AppliedLane> applied = new LinkedHashMap<>();
   private final List<Runnable> applyListeners = new CopyOnWriteArrayList<>();
-  private final List<TapQueue> taps = new CopyOnWriteArrayList<>();
+  private final TapQueues taps;
   private final List<Indexer.Threads> threads = new ArrayList<>();
   private final List<SerialExecutor> readers = new ArrayList<>();
   private final SerialExecutor background;
   private final Replayer replayer;
-  private final AllTopics topics;
+  private final IndexSource topics;
 
   /** Restores the lanes, but leaves their files alone until {@link #tick} is called. */
   Indexes(
@@ -65,6 +64,7 @@ public final class Indexes implements AutoCloseable {
       Runnable wakeCore)
       throws IOException {
     this.limits = limits;
+    this.taps = new TapQueues(limits.tapBytes());
     this.background = workers.executor("index");
     for (int i = 0; i < READ_THREADS; i++) readers.add(workers.executor("heads-read"));
     for (int i = 0; i < limits.threads(); i++) {
@@ -76,11 +76,12 @@ public final class Indexes implements AutoCloseable {
         new Replayer(
             workers,
             topology,
-            topic -> AllTopics.view(lanes.get(topic.lane(topology)), topic),
+            topic -> IndexSource.view(lanes.get(topic.lane(topology)), topic),
             limits.threads(),
             limits.replay());
     var fetcher = new HeadFetcher(readers, limits.headReadsBytes());
-    this.topics = new AllTopics(topology, lanes, replayer, fetcher, this::newTap);
+    this.topics =
+        new IndexSource(topology, lanes, replayer, fetcher, taps, limits.replay().keptBytes());
     var shared =
         new Indexer.Shared(
             background,
@@ -157,7 +158,7 @@ public final class Indexes implements AutoCloseable {
     return Objects.requireNonNull(lanes.get(lane));
   }
 
-  public Topics topics() {
+  public TopicSource topics() {
     return topics;
   }
 
@@ -254,14 +255,8 @@ public final class Indexes implements AutoCloseable {
     return lane.spill();
   }
 
-  private TapQueue newTap(Consumer<List<Change>> sink) {
-    var tap = new TapQueue(sink, limits.tapBytes());
-    taps.add(tap);
-    return tap;
-  }
-
   private void flushTaps() {
-    taps.forEach(TapQueue::flush);
+    taps.flush();
     applyListeners.forEach(Runnable::run);
   }
 

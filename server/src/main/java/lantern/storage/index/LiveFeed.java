@@ -6,10 +6,9 @@ import lantern.base.batch.Dictionary;
 import lantern.base.batch.Unpacker;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex.Numbered;
+import lantern.base.serve.Watchers;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.TopicEvent;
-import lantern.base.topic.Topics.Change;
-import lantern.storage.index.Watches.Watch;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one lane's batches into changes for the taps. It belongs to the lane's apply thread. */
@@ -19,7 +18,7 @@ final class LiveFeed implements AutoCloseable {
    *
    * @param firstEvent how many of the batch's events come before it
    */
-  record Watched(List<Watch> watches, Batch.Group group, int firstEvent) {}
+  record Watched(Watchers watchers, Batch.Group group, int firstEvent) {}
 
   private final Unpacker unpacker;
   private volatile @Nullable Dictionary dictionary;
@@ -56,15 +55,14 @@ final class LiveFeed implements AutoCloseable {
     var needed = batch.dictionaryPosition() == 0 ? null : dictionary;
     // Replay can fetch a missing dictionary; the live feed may not wait for it.
     boolean hasDictionary = batch.dictionaryPosition() == (needed == null ? 0 : needed.position());
-    if (batch.isReset(group) || !hasDictionary || !anyHasRoom(watched)) {
+    if (batch.isReset(group) || !hasDictionary || !watched.watchers.haveRoom()) {
       jump(entry, watched);
     } else if (packed.isEmpty()) {
-      var topic = watched.watches.getFirst().topic();
       unpacker.unpack(
           batch.bytesOf(group),
           group,
           needed,
-          topic,
+          watched.watchers.topic(),
           group.firstSeq(),
           event -> offer(entry, watched, event));
     } else {
@@ -84,20 +82,13 @@ final class LiveFeed implements AutoCloseable {
   /** Returns whether the group's next event is wanted. */
   private boolean offer(Entry entry, Watched watched, TopicEvent event) {
     toldBytes += event.data().length;
-    var change = new Change.Published(entry.epoch(), event);
-    for (var watch : watched.watches) watch.tap().add(change);
-    if (event.seq() == watched.group.lastSeq() || anyHasRoom(watched)) return true;
+    watched.watchers.publish(entry.epoch(), event);
+    if (event.seq() == watched.group.lastSeq() || watched.watchers.haveRoom()) return true;
     jump(entry, watched);
     return false;
   }
 
   private static void jump(Entry entry, Watched watched) {
-    var head = new Cursor(entry.epoch(), watched.group.lastSeq());
-    for (var watch : watched.watches) watch.tap().add(new Change.Jumped(watch.topic(), head));
-  }
-
-  private static boolean anyHasRoom(Watched watched) {
-    for (var watch : watched.watches) if (watch.tap().hasRoom()) return true;
-    return false;
+    watched.watchers.jump(new Cursor(entry.epoch(), watched.group.lastSeq()));
   }
 }

@@ -9,11 +9,10 @@ import lantern.base.batch.Unpacker;
 import lantern.base.log.Checksum;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
-import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics.Page;
 import org.jspecify.annotations.Nullable;
 
-/** Fills pages with events from its cache or from the log. It belongs to one thread. */
+/** Fills pages with events from the log. It belongs to one thread. */
 final class Fetcher implements AutoCloseable {
   /** A guess, by which a packed page is about as large as was asked for once it is unpacked. */
   private static final int TIMES_COMPRESSED = 2;
@@ -21,22 +20,12 @@ final class Fetcher implements AutoCloseable {
   private final Unpacker unpacker = new Unpacker();
   private final Dictionaries dictionaries = new Dictionaries();
   private final ByteBuffer part = ByteBuffer.allocate(Batch.MAX_GROUP_BYTES);
-  private final EventCache cache;
   private final Mappings mappings;
   private final LongAdder bytesRead;
 
-  Fetcher(Mappings mappings, EventCache cache, LongAdder bytesRead) {
-    this.cache = cache;
-    cache.addUser();
+  Fetcher(Mappings mappings, LongAdder bytesRead) {
     this.mappings = mappings;
     this.bytesRead = bytesRead;
-  }
-
-  /** The page may be answered already, from the cache. */
-  OpenPage open(WaitingRead request, View view) {
-    var page = new OpenPage(request, view);
-    fillFromCache(page);
-    return page;
   }
 
   /** Answers a page whose steps have been found. */
@@ -49,22 +38,13 @@ final class Fetcher implements AutoCloseable {
 
   @Override
   public void close() {
-    cache.removeUser();
     dictionaries.close();
     unpacker.close();
-  }
-
-  private void fillFromCache(OpenPage page) {
-    while (!page.isAnswered() && cache.next(page) instanceof EventCache.Cached cached) {
-      if (cached.position() > page.expiredThrough) page.offer(cached.event());
-      else page.stop(new Page.Expired(page.view.head()));
-    }
   }
 
   private void unpack(OpenPage page) {
     for (var step : page.steps.reversed()) {
       var posting = step.posting();
-      fillFromCache(page);
       if (page.isAnswered()) return;
       if (page.nextSeq() > posting.group().lastSeq()) continue;
       var dictionary = dictionaryOf(page, posting);
@@ -75,14 +55,8 @@ final class Fetcher implements AutoCloseable {
           dictionary,
           page.request.read().topic(),
           page.nextSeq(),
-          event -> take(page, event, posting));
+          page::offer);
     }
-  }
-
-  private boolean take(OpenPage page, TopicEvent event, Posting posting) {
-    cache.put(page, event, posting.position());
-    page.offer(event);
-    return !page.isAnswered();
   }
 
   /** Copies the stored bytes, in a part for each stretch that shares a dictionary. */

@@ -15,7 +15,6 @@ final class OpenPage {
   final WaitingRead request;
   final View view;
   final TopicDigest topic;
-  final boolean isShared;
   final long throughSeq;
   final int maxBytes;
   final long expiredThrough;
@@ -32,7 +31,6 @@ final class OpenPage {
     this.request = request;
     this.view = view;
     this.topic = TopicDigest.of(request.read().topic());
-    this.isShared = request.isShared();
     this.nextSeq = request.read().after().seq() + 1;
     this.maxBytes = request.read().maxBytes();
     this.throughSeq = request.read().after().seq() + request.eventsWanted(view);
@@ -65,13 +63,16 @@ final class OpenPage {
     }
   }
 
-  /** Takes the event at {@link #nextSeq} if it fits, and answers once the page is full. */
-  void offer(TopicEvent event) {
+  /**
+   * Takes the event at {@link #nextSeq} if it fits, and answers once full. True if it wants more.
+   */
+  boolean offer(TopicEvent event) {
     bytes += event.data().length;
     boolean fits = events.isEmpty() || bytes <= maxBytes;
     if (fits) events.add(event);
     nextSeq++;
     if (!fits || event.seq() == throughSeq) answer(new Page.Events(events, view.head()));
+    return !isAnswered;
   }
 
   /** Answers with the events so far or, if there is none, with the reason. */

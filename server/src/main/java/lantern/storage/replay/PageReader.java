@@ -28,7 +28,6 @@ final class PageReader implements AutoCloseable {
       Function<Topic, Optional<View>> views,
       Duration reach,
       Consumer<WaitingRead> older,
-      EventCache cache,
       LongAdder bytesRead) {}
 
   private final Source source;
@@ -52,7 +51,7 @@ final class PageReader implements AutoCloseable {
   List<WaitingRead> answer(
       List<WaitingRead> reads, Mappings.Demand demand, Predicate<Account> hasRoom) {
     wasUsed = true;
-    if (fetcher == null) fetcher = new Fetcher(mappings, source.cache, source.bytesRead);
+    if (fetcher == null) fetcher = new Fetcher(mappings, source.bytesRead);
     mappings.expect(demand);
     var pages = new ArrayDeque<OpenPage>(reads.size());
     var left = new ArrayList<WaitingRead>();
@@ -65,8 +64,7 @@ final class PageReader implements AutoCloseable {
           || (!pages.isEmpty() && !pages.getFirst().view.runs().equals(view.get().runs()))) {
         left.add(read);
       } else {
-        var page = fetcher.open(read, view.get());
-        if (!page.isAnswered()) pages.add(page);
+        pages.add(new OpenPage(read, view.get()));
       }
     }
     if (!pages.isEmpty()) fill(pages, fetcher, hasRoom, left);

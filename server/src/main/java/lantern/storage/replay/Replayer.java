@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import lantern.base.batch.HeldDictionaries;
-import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.HeapPlan;
@@ -43,14 +42,14 @@ public final class Replayer implements AutoCloseable {
    * @param waitingBytes of reads that wait for their turn
    * @param unsentBytes of pages that the replica's own clients hold, past which their crowd waits.
    *     The port's budget has those pages
-   * @param cacheBytes of decoded events
+   * @param keptBytes of pages that are kept for crowds of those clients
    */
-  public record Limits(long waitingBytes, long unsentBytes, long cacheBytes) {
+  public record Limits(long waitingBytes, long unsentBytes, long keptBytes) {
     public static Limits of(HeapPlan plan) {
       return new Limits(
           plan.bytes(Budget.WAITING_READS),
           Math.min(MAX_UNSENT_BYTES, plan.bytes(Budget.REPLAY_PAGES) / 4),
-          plan.bytes(Budget.REPLAY_CACHE));
+          Math.min(MAX_KEPT_BYTES, plan.bytes(Budget.REPLAY_CACHE)));
     }
   }
 
@@ -60,7 +59,7 @@ public final class Replayer implements AutoCloseable {
   private static final int MAX_LONE_READS = 128;
 
   private static final long MAX_UNSENT_BYTES = 16 << 20;
-  private static final long CACHE_BYTES_PER_THREAD = 8 << 20;
+  private static final long MAX_KEPT_BYTES = 16 << 20;
 
   /** An answer with no event takes memory too. */
   private static final long ANSWER_BYTES = 64;
@@ -91,7 +90,6 @@ public final class Replayer implements AutoCloseable {
   private final ColdCursors coldCursors = new ColdCursors();
   private final LongAdder bytesRead = new LongAdder();
   private final List<Runnable> closers = new ArrayList<>();
-  private final EventCache cache;
   private final Lone loneRecent;
   private final Lone loneOld;
 
@@ -110,8 +108,6 @@ public final class Replayer implements AutoCloseable {
     this.workers = workers;
     this.topology = topology;
     this.views = views;
-    this.cache =
-        new EventCache(Math.min((sweepers + 1) * CACHE_BYTES_PER_THREAD, limits.cacheBytes));
     this.loneOld = new Lone("replay-old", ANY_AGE, old::add, old::add);
     this.loneRecent = new Lone("replay", RECENT, loneOld::add, this::addToRecent);
     for (int i = 0; i < sweepers; i++) {
@@ -201,10 +197,8 @@ public final class Replayer implements AutoCloseable {
     waiting.incrementAndGet();
     long nowNanos = workers.nanoTime();
     var lane = read.topic().lane(topology);
-    boolean isShared = !account.isPacked && cache.isShared(TopicDigest.of(read.topic()));
     var request =
-        new WaitingRead(
-            lane, read, callback, view.orElseThrow(), nowNanos, account, rank, isShared, waiting);
+        new WaitingRead(lane, read, callback, view.orElseThrow(), nowNanos, account, rank, waiting);
     if (coldCursors.contains(read.topic(), read.after().seq())) addToOld(request);
     else if (account.arrivesAlone(rank, !read.underWay(), nowNanos)) loneRecent.add(request);
     else addToRecent(request);
@@ -237,7 +231,7 @@ public final class Replayer implements AutoCloseable {
   }
 
   private PageReader readerOn(SerialExecutor thread, Duration reach, Consumer<WaitingRead> older) {
-    var source = new PageReader.Source(views, reach, older, cache, bytesRead);
+    var source = new PageReader.Source(views, reach, older, bytesRead);
     var reader = new PageReader(source, workers.nanoTime());
     closers.add(
         () -> {

@@ -13,7 +13,6 @@ import lantern.base.topic.Topics.Read;
  *
  * @param asked the view when it came. Its cursor does not age while it waits.
  * @param rank from {@link Account#admit}
- * @param isShared its events are worth caching. Decided once, however many passes try it.
  * @param waiting counts the reads of all accounts, this one among them
  */
 record WaitingRead(
@@ -24,7 +23,6 @@ record WaitingRead(
     long cameAtNanos,
     Account account,
     int rank,
-    boolean isShared,
     AtomicLong waiting) {
   /** Keeps the search for a small page short, however many events it would allow. */
   private static final int MIN_EVENT_BYTES = 16;
@@ -57,7 +55,7 @@ record WaitingRead(
   /** The same read, with something to do before its callback. */
   WaitingRead whenAnswered(Consumer<Answer> first) {
     return new WaitingRead(
-        lane, read, first.andThen(callback), asked, cameAtNanos, account, rank, isShared, waiting);
+        lane, read, first.andThen(callback), asked, cameAtNanos, account, rank, waiting);
   }
 
   void answer(Answer answer) {

@@ -21,6 +21,7 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Pipe;
 import lantern.base.seal.SealDesk;
+import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness.Standing;
@@ -57,6 +58,7 @@ public final class GatewayRig {
 
   private final List<List<Topics.Change>> untaken = new ArrayList<>();
 
+  private final Topics served;
   private final Topics.Tap tap;
   private final List<Replica> replicas;
   private final List<End> ends = new ArrayList<>();
@@ -85,7 +87,8 @@ public final class GatewayRig {
             HOME,
             () -> census,
             nowNanos);
-    tap = gateway.tap(untaken::add);
+    served = new ServedTopics(() -> nowNanos, gateway);
+    tap = served.tap(untaken::add);
     run(3000);
     first = used();
     second = replicas.get(1 - replicas.indexOf(first));
@@ -112,7 +115,7 @@ public final class GatewayRig {
   /** The list gets the answer, once the rig has run. */
   List<Topics.Page> read(Topic topic, Cursor after, boolean underWay) {
     var pages = new ArrayList<Topics.Page>();
-    gateway.read(new Topics.Read(topic, after, 1000, 16 << 10, underWay), pages::add);
+    served.read(new Topics.Read(topic, after, 1000, 16 << 10, underWay), pages::add);
     return pages;
   }
 

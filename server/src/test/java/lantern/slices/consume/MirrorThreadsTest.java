@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import lantern.Race;
+import lantern.base.serve.TapQueue;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
-import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Change;
 import org.junit.jupiter.api.Test;
 
@@ -37,9 +37,9 @@ class MirrorThreadsTest {
 
   private void watchAgainAndAgain() {
     var given = new ConcurrentLinkedQueue<List<Change>>();
-    var tap = mirror.tap(given::add);
+    var tap = mirror.taps.open(given::add);
     for (int round = 0; round < 1000; round++) {
-      long head = tap.watch(BOARD).orElseThrow().seq();
+      long head = mirror.watch(BOARD, tap).orElseThrow().seq();
       long next = head;
       while (next == head) {
         var changes = given.poll();
@@ -47,7 +47,7 @@ class MirrorThreadsTest {
         else next = firstAfter(head, changes, tap);
       }
       assertEquals(head + 1, next);
-      tap.unwatch(BOARD);
+      mirror.unwatch(BOARD, tap);
     }
     // An untaken backlog would hold up the other watcher.
     mirror.flush();
@@ -55,7 +55,7 @@ class MirrorThreadsTest {
   }
 
   /** The head itself, if all these were already on their way. */
-  private static long firstAfter(long head, List<Change> changes, Topics.Tap tap) {
+  private static long firstAfter(long head, List<Change> changes, TapQueue tap) {
     tap.taken(changes);
     return changes.stream()
         .mapToLong(change -> ((Change.Published) change).event().seq())

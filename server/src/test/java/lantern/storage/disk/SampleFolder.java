@@ -22,6 +22,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.HardState;
 import lantern.base.log.Lane;
+import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
@@ -91,7 +92,8 @@ final class SampleFolder implements AutoCloseable {
 
   Topics.Page read(Topic topic, Cursor after) {
     var page = new CompletableFuture<Topics.Page>();
-    indexes.topics().read(new Topics.Read(topic, after, 1_000, 1 << 20, false), page::complete);
+    new ServedTopics(System::nanoTime, indexes.topics())
+        .read(new Topics.Read(topic, after, 1_000, 1 << 20, false), page::complete);
     return page.orTimeout(1, TimeUnit.MINUTES).join();
   }
 

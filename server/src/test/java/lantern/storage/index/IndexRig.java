@@ -24,6 +24,7 @@ import lantern.base.log.Lane;
 import lantern.base.log.LaneIndex;
 import lantern.base.log.LaneLog;
 import lantern.base.log.MemoryLog;
+import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
@@ -56,6 +57,7 @@ final class IndexRig implements AutoCloseable {
   FileVolume volume;
   Indexes indexes;
   Lane lane;
+  private Topics topics;
 
   /** The log gives no entry at this position, as if it were damaged. */
   volatile long damagedPosition = -1;
@@ -92,7 +94,7 @@ final class IndexRig implements AutoCloseable {
   }
 
   Topics topics() {
-    return indexes.topics();
+    return topics;
   }
 
   void start() {
@@ -112,6 +114,7 @@ final class IndexRig implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    topics = new ServedTopics(workers::nanoTime, indexes.topics());
     lane = new Lane(LANE, log, indexes.of(LANE));
   }
 

@@ -13,8 +13,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lantern.base.batch.Batch;
 import lantern.base.log.Entry;
+import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
@@ -161,11 +163,21 @@ final class ReplayTest {
     for (int i = 0; i < 40; i++) rig.publish(BOARD, "\"" + i + "\"");
     assertEquals(40, eventsAfter(0).size());
     long bytesForOne = rig.indexes.report().replayBytesRead();
-    // A topic's events are kept from its second read on.
-    assertEquals(40, eventsAfter(0).size());
-
+    long nowNanos = System.nanoTime();
+    var topics = new ServedTopics(() -> nowNanos, rig.indexes.topics());
     var read = new Topics.Read(BOARD, new Cursor(rig.epoch, 0), 100, 100_000, false);
-    var pages = IntStream.range(0, 2_000).mapToObj(_ -> rig.ask(read)).toList();
+    var pages = Stream.generate(CompletableFuture<Page>::new).limit(4_000).toList();
+
+    // Half of them wait together, and the rest come one by one afterwards.
+    topics.backlog(1 << 30);
+    pages.subList(0, 2_000).forEach(page -> topics.read(read, page::complete));
+    topics.backlog(-(1 << 30));
+    pages.getFirst().join();
+    for (var page : pages.subList(2_000, 4_000)) {
+      topics.read(read, page::complete);
+      page.join();
+    }
+
     for (var page : pages) assertEquals(40, ((Page.Events) page.join()).events().size());
     assertEquals(bytesForOne, rig.indexes.report().replayBytesRead() - bytesForOne);
   }

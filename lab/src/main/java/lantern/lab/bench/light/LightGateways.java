@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import lantern.base.cluster.Region;
 import lantern.base.config.Config;
+import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topic;
 import lantern.lab.bench.workload.Catalog;
@@ -50,7 +51,7 @@ public final class LightGateways {
     for (int i = 0; i < count; i++) {
       var upstream = GatewayServer.withoutClients(config, homes.getFirst(), "light-" + i);
       lags.add(upstream);
-      gateways.add(new LightGateway(upstream, counts, clockMicros));
+      gateways.add(new LightGateway(new ServedTopics(System::nanoTime, upstream), counts, clockMicros));
     }
     var topics =
         IntStream.range(0, catalog.size())

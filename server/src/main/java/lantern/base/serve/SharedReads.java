@@ -1,4 +1,4 @@
-package lantern.slices.consume;
+package lantern.base.serve;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.base.cluster.Invariants.check;
@@ -9,16 +9,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics.Page;
 import lantern.base.topic.Topics.Read;
-import lantern.slices.message.SliceMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a gateway's reads as a replica would. Clients that replay the same stretch of a topic
- * share one page of it, but each is judged by its own cursor and by when that arrived.
+ * Answers the reads of one source. Clients that replay the same stretch of a topic share one page
+ * of it, but each is judged by its own cursor and by when that arrived.
+ *
+ * <p>Safe on any thread. The lock is never held across a call to the source or to a reader.
  */
 final class SharedReads {
   private static final long KEEP_NANOS = SECONDS.toNanos(2);
@@ -41,7 +43,7 @@ final class SharedReads {
     Read read();
   }
 
-  /** A replica has been asked for it. Like {@link Kept}, it equals only itself. */
+  /** The source has been asked for it. Like {@link Kept}, it equals only itself. */
   private static final class Coming implements Stretch {
     final Read read;
     final KnownHead knownWhenAsked;
@@ -90,56 +92,43 @@ final class SharedReads {
     boolean isCrowded;
   }
 
-  private final Mirror mirror;
-  private final PageRequests requests;
-  private final long maxKeptBytes;
+  private final TopicSource source;
+  private final LongSupplier nanoTime;
   private final Map<Topic, TopicReads> topics = new HashMap<>();
 
   /** The oldest first. */
   private final ArrayDeque<Kept> kept = new ArrayDeque<>();
 
   private long keptBytes;
-  private long nowNanos;
 
-  SharedReads(Mirror mirror, PageRequests requests, long maxKeptBytes) {
-    this.maxKeptBytes = maxKeptBytes;
-    this.mirror = mirror;
-    this.requests = requests;
+  SharedReads(TopicSource source, LongSupplier nanoTime) {
+    this.source = source;
+    this.nanoTime = nanoTime;
   }
 
-  void read(Read read, Consumer<Page> answer, long nowNanos) {
-    this.nowNanos = nowNanos;
-    serve(new Reader(read.arrivedNanos().isEmpty() ? read.arrivedAt(nowNanos) : read, answer));
-  }
-
-  boolean isReading(Topic topic) {
-    return topics.containsKey(topic);
-  }
-
-  void dropOldPages(long nowNanos) {
-    this.nowNanos = nowNanos;
-    while (!kept.isEmpty()
-        && (keptBytes > maxKeptBytes || nowNanos - kept.getFirst().sinceNanos > KEEP_NANOS)) {
-      var oldest = kept.removeFirst();
-      if (oldest.page != null) keptBytes -= oldest.page.heapBytes();
-      oldest.page = null;
-      end(oldest);
-    }
+  void read(Read read, Consumer<Page> answer) {
+    var timed = read.arrivedNanos().isEmpty() ? read.arrivedAt(nanoTime.getAsLong()) : read;
+    Runnable serve = () -> serve(new Reader(timed, answer));
+    if (source.fetch(read.topic(), serve)) serve.run();
   }
 
   private void serve(Reader reader) {
-    var known = mirror.known(reader.read.topic());
+    var known = source.known(reader.read.topic()).orElse(null);
     if (known == null) {
       reader.answer.accept(new Page.Unavailable());
       return;
     }
     known
         .answerWithoutEvents(reader.read)
-        .ifPresentOrElse(reader.answer, () -> share(reader, known));
+        .ifPresentOrElse(reader.answer, () -> share(reader, known).run());
   }
 
-  /** Answers from a page that is kept, or else waits for one that is coming, or asks for one. */
-  private void share(Reader reader, KnownHead known) {
+  /**
+   * Finds a page that is kept, or else waits for one that is coming, or asks for one. Returns what
+   * is left to do without the lock.
+   */
+  private synchronized Runnable share(Reader reader, KnownHead known) {
+    dropOldPages();
     var reads = topics.computeIfAbsent(reader.read.topic(), _ -> new TopicReads());
     Coming likely = null;
     int waiting = 1;
@@ -149,8 +138,7 @@ final class SharedReads {
           if (it.page != null
               && has(it.read, it.page.events().size(), reader)
               && known.update(it.page) instanceof Page.Events page) {
-            reader.answer.accept(slice(page, reader.read));
-            return;
+            return () -> reader.answer.accept(slice(page, reader.read));
           }
         }
         case Coming it -> {
@@ -160,27 +148,34 @@ final class SharedReads {
       }
     }
     reads.isCrowded |= waiting >= CROWD;
-    (likely == null ? ask(reader.read, known, reads) : likely).readers.add(reader);
+    if (likely == null) return ask(reader, known, reads);
+    likely.readers.add(reader);
+    return () -> {};
   }
 
-  private Coming ask(Read first, KnownHead known, TopicReads reads) {
-    int sharedBytes = Math.max(first.maxBytes(), SHARED_PAGE_BYTES);
+  private Runnable ask(Reader first, KnownHead known, TopicReads reads) {
+    int sharedBytes = Math.max(first.read.maxBytes(), SHARED_PAGE_BYTES);
     var read =
-        reads.isCrowded ? first.withLimits(SliceMessage.PAGE_MAX_EVENTS, sharedBytes) : first;
+        reads.isCrowded
+            ? first.read.withLimits(TopicSource.PAGE_MAX_EVENTS, sharedBytes)
+            : first.read;
     var stretch = new Coming(read, known);
+    stretch.readers.add(first);
     begin(stretch, reads);
-    requests.add(read, page -> take(stretch, page, reads));
-    return stretch;
+    return () -> source.read(read, page -> take(stretch, page, reads));
   }
 
   private void take(Coming stretch, Page theirs, TopicReads reads) {
-    reads.open.remove(stretch);
-    var known = mirror.known(stretch.read.topic());
+    // First, so that the head is no older than any that its readers were judged by.
+    synchronized (this) {
+      reads.open.remove(stretch);
+    }
+    var known = source.known(stretch.read.topic()).orElse(null);
     var page = known == null ? new Page.Unavailable() : known.update(theirs);
     switch (page) {
       case Page.Events events when !events.events().isEmpty() -> deal(stretch, events, reads);
       case Page.Events _, Page.Unavailable _ -> {
-        // A page that the stream has overtaken is asked for again. Otherwise that would only spin.
+        // A page that the source has overtaken is asked for again. Otherwise that would only spin.
         boolean wasOvertaken = known != null && !known.continues(stretch.knownWhenAsked.head());
         for (var reader : stretch.readers) {
           if (wasOvertaken) serve(reader);
@@ -201,6 +196,7 @@ final class SharedReads {
     check(
         page.events().getFirst().seq() == stretch.read.after().seq() + 1,
         "a page starts at its cursor");
+    keepIfCrowded(stretch, page, reads);
     for (var reader : stretch.readers) {
       if (has(stretch.read, page.events().size(), reader)) {
         reader.answer.accept(slice(page, reader.read));
@@ -208,11 +204,25 @@ final class SharedReads {
         serve(reader);
       }
     }
+  }
+
+  private synchronized void keepIfCrowded(Coming stretch, Page.Events page, TopicReads reads) {
     if (!reads.isCrowded) return;
-    kept.add(new Kept(stretch.read, page, nowNanos));
+    kept.add(new Kept(stretch.read, page, nanoTime.getAsLong()));
     begin(kept.getLast(), reads);
     keptBytes += page.heapBytes();
-    dropOldPages(nowNanos);
+    dropOldPages();
+  }
+
+  private void dropOldPages() {
+    while (!kept.isEmpty()
+        && (keptBytes > source.keptBytes()
+            || nanoTime.getAsLong() - kept.getFirst().sinceNanos > KEEP_NANOS)) {
+      var oldest = kept.removeFirst();
+      if (oldest.page != null) keptBytes -= oldest.page.heapBytes();
+      oldest.page = null;
+      end(oldest);
+    }
   }
 
   private static void begin(Stretch stretch, TopicReads reads) {
@@ -221,7 +231,7 @@ final class SharedReads {
     reads.stretches++;
   }
 
-  private void end(Stretch stretch) {
+  private synchronized void end(Stretch stretch) {
     topics.computeIfPresent(
         stretch.read().topic(),
         (_, reads) -> {
@@ -254,7 +264,7 @@ final class SharedReads {
   private static Page slice(Page.Events page, Read read) {
     var events = page.events();
     int from = (int) (read.after().seq() + 1 - events.getFirst().seq());
-    int maxBytes = PageRequests.mostBytes(read);
+    int maxBytes = TopicSource.mostBytes(read);
     int to = from;
     for (long bytes = 0; to < events.size() && to - from < read.maxEvents(); to++) {
       bytes += events.get(to).data().length;

@@ -1,10 +1,12 @@
-package lantern.base.topic;
+package lantern.base.serve;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
 import lantern.base.topic.Topics.Change;
 
 /**
@@ -21,20 +23,23 @@ public final class TapQueue {
   private List<Change> gathered = new ArrayList<>();
   private long untakenBytes;
 
-  public TapQueue(Consumer<List<Change>> sink, long maxBytes) {
+  /** See {@link lantern.base.topic.Topics.Tap#setBusy}. */
+  volatile boolean isBusy;
+
+  TapQueue(Consumer<List<Change>> sink, long maxBytes) {
     this.sink = sink;
     this.maxBytes = maxBytes;
   }
 
-  public synchronized boolean hasRoom() {
+  synchronized boolean hasRoom() {
     return untakenBytes < maxBytes;
   }
 
-  public synchronized long untakenBytes() {
+  synchronized long untakenBytes() {
     return untakenBytes;
   }
 
-  public synchronized void add(Change change) {
+  synchronized void add(Change change) {
     if (hasRoom()) {
       gathered.add(change);
       untakenBytes += bytesOf(change);
@@ -47,7 +52,7 @@ public final class TapQueue {
     }
   }
 
-  public synchronized void flush() {
+  synchronized void flush() {
     if (gathered.isEmpty()) return;
     var changes = gathered;
     gathered = new ArrayList<>();

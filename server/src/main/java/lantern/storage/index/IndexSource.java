@@ -1,37 +1,53 @@
 package lantern.storage.index;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Topology;
+import lantern.base.serve.KnownHead;
+import lantern.base.serve.TapQueue;
+import lantern.base.serve.TapQueues;
+import lantern.base.serve.TopicSource;
 import lantern.base.topic.Cursor;
-import lantern.base.topic.TapQueue;
 import lantern.base.topic.Topic;
-import lantern.base.topic.Topics;
+import lantern.base.topic.Topics.Answer;
+import lantern.base.topic.Topics.Page;
+import lantern.base.topic.Topics.Read;
+import lantern.base.topic.Topics.Reader;
 import lantern.storage.replay.Replayer;
 import lantern.storage.replay.View;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Topics} that a replica's lanes add up to. */
-record AllTopics(
+/** The heads and events of the lanes that a replica keeps. */
+record IndexSource(
     Topology topology,
     Map<LaneId, Indexer> lanes,
     Replayer replayer,
     HeadFetcher fetcher,
-    Function<Consumer<List<Change>>, TapQueue> newTap)
-    implements Topics {
+    TapQueues taps,
+    long keptBytes)
+    implements TopicSource {
   static Optional<View> view(@Nullable Indexer lane, Topic topic) {
     return lane == null ? Optional.empty() : lane.history().view(TopicDigest.of(topic));
   }
 
   @Override
+  public boolean takes(Topic topic) {
+    return laneOf(topic) != null;
+  }
+
+  @Override
+  public boolean fetchFor(@Nullable String user, Topic topic, Runnable then) {
+    var lane = laneOf(topic);
+    return lane == null || !fetcher.start(lane.history(), TopicDigest.of(topic), then);
+  }
+
+  @Override
   public Optional<Cursor> head(Topic topic) {
-    return view(answeringLaneOf(topic), topic).map(View::head);
+    return viewOf(topic).map(View::head);
   }
 
   @Override
@@ -41,15 +57,13 @@ record AllTopics(
   }
 
   @Override
-  public boolean fetch(Topic topic, Runnable then) {
-    var lane = laneOf(topic);
-    return lane == null || !fetcher.start(lane.history(), TopicDigest.of(topic), then);
+  public Optional<KnownHead> known(Topic topic) {
+    return viewOf(topic).map(view -> new KnownHead(view.head(), view.resetSeq(), view.resetSeq()));
   }
 
   @Override
   public void read(Read read, Consumer<Page> answer) {
-    Runnable replay = () -> replayer.read(read, viewOf(read), answer);
-    if (fetch(read.topic(), replay)) replay.run();
+    replayer.read(read, viewOf(read.topic()), answer);
   }
 
   @Override
@@ -57,12 +71,24 @@ record AllTopics(
     replayer.backlog(moreBytes);
   }
 
+  @Override
+  public Optional<Cursor> watch(Topic topic, TapQueue tap) {
+    return answeringLaneOf(topic) instanceof Indexer lane
+        ? lane.watch(topic, tap)
+        : Optional.empty();
+  }
+
+  @Override
+  public void unwatch(Topic topic, TapQueue tap) {
+    if (laneOf(topic) instanceof Indexer lane) lane.unwatch(topic, tap);
+  }
+
   Reader packedReader(LongSupplier budgetBytes) {
     var reader = replayer.packedReader(budgetBytes);
     return new Reader() {
       @Override
       public void read(Read read, Consumer<Answer> answer) {
-        Runnable replay = () -> reader.read(read, viewOf(read), answer);
+        Runnable replay = () -> reader.read(read, viewOf(read.topic()), answer);
         if (fetch(read.topic(), replay)) replay.run();
       }
 
@@ -78,37 +104,14 @@ record AllTopics(
     };
   }
 
-  @Override
-  public Tap tap(Consumer<List<Change>> sink) {
-    var queue = newTap.apply(sink);
-    return new Tap() {
-      @Override
-      public Optional<Cursor> watch(Topic topic) {
-        return answeringLaneOf(topic) instanceof Indexer lane
-            ? lane.watch(topic, queue)
-            : Optional.empty();
-      }
-
-      @Override
-      public void unwatch(Topic topic) {
-        if (laneOf(topic) instanceof Indexer lane) lane.unwatch(topic, queue);
-      }
-
-      @Override
-      public void taken(List<Change> changes) {
-        queue.taken(changes);
-      }
-    };
-  }
-
   /** Null also if the topic's head is on disk and cannot be fetched now. */
   private @Nullable Indexer answeringLaneOf(Topic topic) {
     var lane = laneOf(topic);
     return lane == null || fetcher.refuses(lane.history(), TopicDigest.of(topic)) ? null : lane;
   }
 
-  private Optional<View> viewOf(Read read) {
-    return view(answeringLaneOf(read.topic()), read.topic());
+  private Optional<View> viewOf(Topic topic) {
+    return view(answeringLaneOf(topic), topic);
   }
 
   private @Nullable Indexer laneOf(Topic topic) {
