@@ -23,6 +23,8 @@ import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.Visitor;
 import lantern.sim.World;
+import lantern.storage.index.IndexLimits;
+import lantern.storage.replay.Replayer;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -53,12 +55,27 @@ class SameAnswersTest {
   private void run(long seed) {
     var shape = seed % 3 == 0 ? Settings.of(1, 3) : Settings.of(1, 4).inColumns();
     var settings = shape.withLanes(2).withRetention(ofSeconds(4), ofMinutes(30));
-    try (var world = World.running(settings, seed)) {
-      var trial = new Trial(world, seed % 3 == 2);
+    try (var world = new World(settings, seed)) {
+      world.indexLimits = keepingNoPages(world.indexLimits);
+      var trial = new Trial(world.settle(), seed % 3 == 2);
       for (int round = 0; round < 12; round++) trial.round();
       world.runFor(ofSeconds(10));
       trial.probes.forEach(probe -> compare(probe, world, "seed " + seed + ": " + probe));
     }
+  }
+
+  /** The replica's answers are the standard, so no other cursor's page may stand in for them. */
+  private static IndexLimits keepingNoPages(IndexLimits usual) {
+    return new IndexLimits(
+        usual.keys(),
+        usual.topicsInMemory(),
+        usual.filterBytes(),
+        usual.tapBytes(),
+        usual.runsBytes(),
+        usual.headReadsBytes(),
+        new Replayer.Limits(usual.replay().waitingBytes(), usual.replay().unsentBytes(), 0),
+        usual.threads(),
+        usual.dictionaryReachBytes());
   }
 
   private void compare(Probe probe, World world, String story) {

@@ -51,7 +51,8 @@ public final class LightGateways {
     for (int i = 0; i < count; i++) {
       var upstream = GatewayServer.withoutClients(config, homes.getFirst(), "light-" + i);
       lags.add(upstream);
-      gateways.add(new LightGateway(new ServedTopics(System::nanoTime, upstream), counts, clockMicros));
+      gateways.add(
+          new LightGateway(new ServedTopics(System::nanoTime, upstream), counts, clockMicros));
     }
     var topics =
         IntStream.range(0, catalog.size())
