@@ -58,7 +58,7 @@ public final class HeapPlan {
     HEAD_READS(10, 0, 512),
     /** Replays that wait for their turn at the log. */
     WAITING_READS(30, 0, 800),
-    /** Events that the replay threads have decoded. */
+    /** Pages of the replica's own lanes that are kept for crowds. */
     REPLAY_CACHE(15, 0, 72),
     /** Other homes' lanes, held out of order or for a slow disk. */
     PULL_WINDOWS(40, 0, 256),
