@@ -57,6 +57,8 @@ The first try lost on hand-overs, so this one adds none.
 
 Every pair of ranges overlaps, so this is no loss and no proven gain.
 
+**Not measured:** a gateway's storm on a quiet machine, though its reads now take a lock on the port's threads. That benchmark ran past its time limit on both builds. On four overloaded cores, one run each, a gateway's viewers caught up in 11.3 s, and in 10.4 s on 0.5.0.
+
 ### What it costs
 
 - A replica's own lanes now have the gateways' second of grace: a cursor that has just expired may share the page of one that came in time. `SameAnswersTest` found that, because its standard was a replica. Its standard now keeps no pages. The promise allows 5 s.
