@@ -55,5 +55,7 @@ The plan was that a new cluster starts at the newest level. But a region that fo
 |---|---|---|---|---|
 | Before owners and seals were whole | 1,159,840 | 10,438,227 | 0 | 0 |
 | `6a3b79e3`, with both | 1,170,464 | 10,534,076 | 0 | 0 |
+| `a493009f` | 1,100,704 | 9,906,336 | 0 | 0 |
+| `e203ed1a`, with the new admission window | 1,155,552 | 10,399,860 | 0 | 0 |
 
-In the second run, a publish that names a writer got 503 through all twelve processes before the finish, and 200 after it. The hour itself has been waited out only in the simulator, shortened to 12 s. No region with columns was upgraded on real processes.
+From the second run on, a publish that names a writer got 503 through all twelve processes before the finish, and 200 after it. The hour itself has been waited out only in the simulator, shortened to 12 s. No region with columns was upgraded on real processes.
