@@ -6,6 +6,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Consensus and recovery
 
+- [Forming on an order](forming-on-an-order.md)
+- [Seals](seals.md)
 - [Ranking two histories](ranking-histories.md)
 - [Dated epochs](dated-epochs.md)
 - [Leads on lost data](leads-on-lost-data.md)
@@ -61,10 +63,11 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [Columns](columns.md)
 - [A source for each column](a-source-for-each-column.md)
-- [One way to serve a client, not taken](one-way-to-serve.md)
+- [One way to serve a client](one-way-to-serve.md)
 
 ## The client port and gateways
 
+- [A window for any commit time](a-window-for-any-commit-time.md)
 - [Delivery: turns, tails and threads](delivery.md)
 - [Writing to clients' sockets](socket-writes.md). **Partly gone:** TLS now [writes straight to the socket](port-costs.md) too.
 - [Sharing writes, and the goal of twice the best peer](sharing-writes.md)
@@ -81,6 +84,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Clients and the outbox
 
+- [A topic has an owner](topic-owners.md)
+- [The application's part: a pulse and a checksum](pulse-and-checksum.md)
 - [Requests that arrive late](requests-that-arrive-late.md)
 - [What an outbox relay has not seen counts as late](outbox-coverage.md)
 - [Last resorts for what the outbox cannot see](outbox-last-resorts.md)
@@ -92,6 +97,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Operating
 
+- [A feature level that rises by itself](feature-level.md)
+- [One plan for the heap](one-heap-plan.md)
 - [Changing and watching a running cluster](operating.md)
 - [Rolling without a majority to spare](rolling-without-a-majority-to-spare.md)
 - [Rollouts behind a proxy](rollouts-behind-a-proxy.md)
@@ -103,6 +110,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Testing and measuring
 
+- [A quick loop, and scenarios that rested on one seed](a-quick-loop.md)
+- [The generator's own delay](the-generators-own-delay.md)
 - [Real storage in the simulator](real-storage-in-the-simulator.md)
 - [Sweeping the simulator](sweeping-the-simulator.md)
 - [What the audit found, run by run](audit-runs.md)
@@ -120,6 +129,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## The code
 
 - [Three modules, and layers that show](the-house.md)
+- [Rooms and names](rooms-and-names.md)
 
 ## Sources
 
