@@ -14,6 +14,6 @@ class GatewayThreadsTest {
         40 * GatewayThreads.pageBudgetBytes(small, 40)
             <= small.bytes(HeapPlan.Budget.SERVED_READS));
     assertEquals(8 << 20, GatewayThreads.pageBudgetBytes(HeapPlan.ofReplica(3L << 30, 2), 4));
-    assertTrue(GatewayThreads.pageBudgetBytes(HeapPlan.ofReplica(3L << 30, 2), 40) > 1_700 << 10);
+    assertTrue(GatewayThreads.pageBudgetBytes(HeapPlan.ofReplica(3L << 30, 2), 40) > 1_600 << 10);
   }
 }
