@@ -58,3 +58,16 @@ Instead all replicas seal the same entries, one for each 2 s of a lane's clock. 
 A publisher sends the header once a second, so that is about 10 µs a second for each. An event costs nothing more. A viewer gets about 320 bytes for each home every 25 s. A replica whose clients take seals exchanges two messages of about 230 bytes with each other home every 800 ms.
 
 The load generator's clients carry no seals yet, so no storm at scale has been run with them.
+
+## Seeds
+
+Every world's clients carried seals, and one forged them. No seed lost an event, or ended an epoch without cause.
+
+| Kind | Seeds | Commit | Failed |
+|---|---|---|---|
+| `strays`, `files` | 200 each, from 100000 | fc340882 | None |
+| `rollbacks` | 300 from 100000; 60 from 400000 | fc340882; 4e67e397 | None. Seals ended 3,509 lanes' epochs |
+| `columns` | 200 from 200000 | 3f66a678 | 200147 and 200172, by [a bad sector](bugs/bad-sector-holds-the-level-back.md). In 200169 a piece reached a region twice |
+| Random faults | 500 from 300000 | 54daf1c8 | In 300057 and 300238 a piece reached a region twice |
+
+Each of the three second copies came within a second of a replica's disk going back after its vote. Their cause was not found, and no run without seals was made to compare with.
