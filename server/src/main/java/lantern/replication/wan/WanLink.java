@@ -84,7 +84,7 @@ public final class WanLink {
     return receiver.doubts.hasAny(receiver.rates.isFull(), isStrained, nowNanos);
   }
 
-  /** When it was first heard after its last long silence. */
+  /** When it was first heard after its last restart or long silence. */
   public long resumedAtNanos() {
     return resumedAtNanos;
   }
@@ -235,6 +235,7 @@ public final class WanLink {
           header.session() == formerPeerSession && silenceNanos(nowNanos) < Wan.RETRY_NANOS;
       if (isStraggler && receiver != null) return;
       formerPeerSession = receiver == null ? 0 : receiver.session;
+      if (receiver != null) resumedAtNanos = nowNanos;
       receiver = new Receiver(header, nowNanos);
     }
     if (silenceNanos(nowNanos) > Wan.RETRY_NANOS) resumedAtNanos = nowNanos;

@@ -5,8 +5,6 @@ import static lantern.sim.Feeds.VIRGINIA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.stream.LongStream;
-import lantern.KnownBug;
 import lantern.replication.relay.Inspection;
 import lantern.sim.Feeds;
 import lantern.sim.Machine;
@@ -27,15 +25,9 @@ class SmallHeapTest {
     assertTrue(Seeds.runWithHeap(seed, heapMib << 20).get("publishes stored") > 0);
   }
 
-  /** That heap makes the windows small. About a third of all seeds send second copies. */
+  /** That heap makes the windows small. */
   @Test
   void aRegionWith512MibCatchesUpWithNoSecondCopy() {
-    assertTrue(LongStream.rangeClosed(1, 5).anyMatch(seed -> secondCopiesInCatchingUp(seed) == 0));
-  }
-
-  @Test
-  @KnownBug("catching-up-second-copies")
-  void whateverTheSeed() {
     for (long seed = 1; seed <= 6; seed++) assertEquals(0, secondCopiesInCatchingUp(seed));
   }
 

@@ -152,6 +152,7 @@ public final class Intake {
         puller = new Puller(context, localLane, reassembly, bulletins, tally, nowNanos);
       }
       puller.tick(obstacle(isInCharge, neighbour, nowNanos) == Obstacle.NONE, nowNanos);
+      if (hasRival && duty.role() == Role.RESIGNING) puller.withdrawOverdueRequests(nowNanos);
     }
     reassembly
         .window()

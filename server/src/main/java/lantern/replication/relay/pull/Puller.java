@@ -258,6 +258,10 @@ public final class Puller {
     state = new Unattached();
   }
 
+  void withdrawOverdueRequests(long nowNanos) {
+    for (var source : sources.all()) source.withdrawOverdueRequests(nowNanos);
+  }
+
   private void writeOffAll(long nowNanos) {
     for (var source : sources.all()) if (source.owesAnything()) writeOff(source, nowNanos);
   }

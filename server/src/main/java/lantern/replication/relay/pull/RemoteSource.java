@@ -240,9 +240,25 @@ final class RemoteSource {
     unsubscribe(reassembly);
     if (asked.isEmpty()) return;
     releaseRequests(requests, reassembly);
-    // A new series cancels the old one's requests, should the source still hear this end.
+    cancelRequests(nowNanos); // Should the source still hear this end.
+  }
+
+  /**
+   * For when another puller may be asking for the same bytes. They stay owed until the source has
+   * answered, since some may be on their way.
+   */
+  void withdrawOverdueRequests(long nowNanos) {
+    if (requestWaitNanos(nowNanos) < RelayTiming.POLL_NANOS) return;
+    if (asked.getLast().request.ranges().isEmpty()) return;
+    asked.add(new Asked(cancelRequests(nowNanos), nowNanos));
+  }
+
+  /** A new series cancels the old one's requests. */
+  private Request cancelRequests(long nowNanos) {
     series = (series + 1) % Integer.MAX_VALUE;
-    codec.send(link, new Request(series, ++requests, List.of()), nowNanos);
+    var empty = new Request(series, ++requests, List.of());
+    codec.send(link, empty, nowNanos);
+    return empty;
   }
 
   /** Less what has arrived, since a source that has restarted would send that a second time. */

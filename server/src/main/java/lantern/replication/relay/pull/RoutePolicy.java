@@ -91,6 +91,9 @@ final class RoutePolicy {
     Predicate<RemoteSource> hasMore = source -> hasMoreThan(source, parent);
     // If nobody has more, it is the home that has paused, and no other way would help.
     if (!sources.isHeard(parent, nowNanos)) {
+      // After a long cut it takes an order for a new one, and nearer regions are heard before it.
+      boolean mayStartAgain = parent.link().silenceNanos(nowNanos) >= RelayTiming.FORGET_NANOS;
+      if (mayStartAgain && !allHaveAnswered(nowNanos)) return null;
       // One that went quiet at the same moment is behind the same cut.
       long dueAtNanos = parent.dueAtNanos(nowNanos);
       return move(

@@ -22,6 +22,8 @@ import lantern.replication.relay.message.WanMessage.Head;
 import lantern.replication.relay.message.WanMessage.Path;
 import lantern.replication.wan.Wan;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RemoteSourceTest {
   private static final ReplicaId PARENT = new ReplicaId("lisbon-1");
@@ -34,8 +36,9 @@ class RemoteSourceTest {
   private long nowNanos;
 
   /** An order may be on its way to it, and it would send what the next parent is asked for. */
-  @Test
-  void aParentThatRestartsIsNotHeldToItsFormerBeat() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 2000})
+  void aParentThatRestartsIsNotHeldToItsFormerBeat(int downMillis) {
     var source = new RemoteSource(child.link(PARENT), CODEC, true, random);
     hearANewProcess();
     source.receive(new Head(1, 0, RelayTiming.FAST_NANOS));
@@ -43,7 +46,7 @@ class RemoteSourceTest {
     source.spoke(nowNanos);
     assertTrue(source.dueAtNanos(nowNanos) < nowNanos + RelayTiming.SLOW_NANOS);
 
-    nowNanos += MILLISECONDS.toNanos(2000);
+    nowNanos += MILLISECONDS.toNanos(downMillis);
     hearANewProcess();
     assertTrue(source.dueAtNanos(nowNanos) > nowNanos + RelayTiming.POLL_NANOS);
 
