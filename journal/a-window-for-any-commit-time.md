@@ -50,6 +50,22 @@ A base told by the home needs no probes, and cannot drift. It was not built, bec
 - **Deleting the queue limit behind the doors.** It seemed to repeat the door's work. Without it, and with a floor of 128 KiB, 10 of about 32 `overload` seeds failed: a busy leader held every door's whole window, and the others idled. Putting it back mended three of eight that were run again. The floor of 256 KiB, counting a project's share as answers come too, and learning the base only under 32 KiB mended the six quiet-project and late-answer seeds that were run after that.
 - **Half of a share as the mark of a light project.** At a door that stored little, a quiet project asked for about that much, and 3 of 32 new `overload` seeds refused it. Beside a project that asks for eight times as much, a whole share now counts. Those three then passed.
 - **A first window of 512 KiB.** Three doors gave a home of 0.45 MB/s four seconds of work, which it refused late.
+- **Learning the base only under 32 KiB.** Slow disks then gave too few samples, and a home stored 63% of its usual load in a spike. Taking every long answer under 128 KiB let a flood's first answers in, and ten doors drifted to 2.5 s. Such answers now count unless the door has been flooded since. Whether doors drift is that sensitive to how a flood begins.
+- **Ending a probe on one near step.** A long hold has many steps, so one is lucky, and the base stayed at 46 ms where answers took 75. Probes then refused enough to keep the overload going for good. Steps are now smoothed. That seed was then well after 10.6 s, which still misses the 6.9 s that it is allowed.
+
+## The sweep
+
+`scripts/simulate 59000 40 spike` draws fsyncs of up to 400 ms, distances of up to 200 ms each way, one or three doors, and retries. It passed 34 seeds before the last two fixes above, and was not run whole again.
+
+| Seeds | Failure |
+|---|---|
+| 59016, 59017 | From another region, a refusal took 1,012 and 1,082 ms |
+| 59014 | The usual load was refused as it rose, from another region with answers of 1.3 s |
+| 59025 | With fsyncs of 352 ms, it stored 65% of the usual load during the spike |
+| 59036 | Well after 7.8 s. It passed on one later build |
+| 59039 | As above |
+
+So the argument holds for the mean, and noise in a few answers still costs seconds.
 
 ## Loops and constants
 
@@ -57,7 +73,7 @@ A base told by the home needs no probes, and cannot drift. It was not built, bec
 |---|---|---|
 | The window's constants | 20 | 20, in four classes |
 | The line's constants | 9 | 4 |
-| The window's mutable fields | 29 | 23, of which 8 in `AdmissionWindow` |
+| The window's mutable fields | 29 | 25, of which 8 in `AdmissionWindow` |
 | The line's mutable fields | 7 | 3 |
 | Ways to estimate an answer's time | 4: quickest, distance, slowness, spread | 1 |
 | Ways round the window | 3: a stall, a silence, light projects | 1: light projects |

@@ -53,9 +53,9 @@ final class AdmissionWindow {
   /**
    * How a request went in.
    *
-   * @param showsBase it met a calm door with next to nothing inside
+   * @param aheadBytes what was inside by then
    */
-  record Entry(long atNanos, boolean showsBase) {}
+  record Entry(long atNanos, long aheadBytes, boolean wasCalm) {}
 
   private final boolean isAbroad;
   private final Rounds rounds;
@@ -144,7 +144,7 @@ final class AdmissionWindow {
 
   Entry noteIn(long bytes, long nowNanos) {
     if (insideBytes == 0) shortfall.clear(nowNanos);
-    var entry = new Entry(nowNanos, insideBytes < NO_QUEUE_BYTES && !isOverloaded(nowNanos));
+    var entry = new Entry(nowNanos, insideBytes, !isOverloaded(nowNanos));
     insideBytes += bytes;
     return entry;
   }
@@ -159,7 +159,7 @@ final class AdmissionWindow {
     if (rounds.endIfDue(calmNanos(), nowNanos) instanceof Round round) learn(round, nowNanos);
     long tookNanos = nowNanos - entry.atNanos;
     rounds.noteStored(bytes, tookNanos);
-    if (entry.showsBase) baseNanos = Math.max(baseNanos, tookNanos);
+    if (showsBase(entry, nowNanos)) baseNanos = Math.max(baseNanos, tookNanos);
     if (probe == null || !isOverloaded(nowNanos)) return;
     var measuredNanos = probe.noteStored(bytes, entry.atNanos, baseNanos, nowNanos);
     if (measuredNanos.isEmpty()) return;
@@ -167,6 +167,14 @@ final class AdmissionWindow {
     baseNanos = measuredNanos.getAsLong();
     confirmedAtNanos = nowNanos;
     probe = null;
+  }
+
+  /** A little more ahead of it cannot explain a long delay, unless a flood has come since. */
+  private boolean showsBase(Entry entry, long nowNanos) {
+    boolean isFlooded = isOverloaded(nowNanos) || (bestRate > 0 && insideBytes > 4 * FLOOR_BYTES);
+    boolean isLong = nowNanos - entry.atNanos > PATIENCE_NANOS / 2;
+    return entry.wasCalm
+        && entry.aheadBytes < (isLong && !isFlooded ? FLOOR_BYTES / 2 : NO_QUEUE_BYTES);
   }
 
   private void learn(Round round, long nowNanos) {

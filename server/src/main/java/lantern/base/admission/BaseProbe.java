@@ -32,6 +32,8 @@ final class BaseProbe {
   private final long beganAtNanos;
   private final double intervals;
   private double part;
+  private long lastNanos;
+  private long smoothNanos;
   private long quickestNanos = Long.MAX_VALUE;
 
   // Of this step.
@@ -79,8 +81,11 @@ final class BaseProbe {
   }
 
   private OptionalLong endStep(long meanNanos, long baseNanos, long nowNanos) {
-    long expectedNanos = Math.min(baseNanos, quickestNanos);
-    quickestNanos = Math.min(quickestNanos, meanNanos);
+    long expectedNanos = lastNanos == 0 ? baseNanos : Math.min(baseNanos, lastNanos);
+    // A long hold has many steps, and the quickest single one is a lucky one.
+    smoothNanos = lastNanos == 0 ? meanNanos : (smoothNanos + meanNanos) / 2;
+    quickestNanos = Math.min(quickestNanos, smoothNanos);
+    lastNanos = meanNanos;
     // The last door to begin needs an answer's time to drain, and this one another to see that.
     boolean hasHeldLong =
         nowNanos - beganAtNanos > intervals * intervalNanos(meanNanos) + 2 * meanNanos;
@@ -89,7 +94,7 @@ final class BaseProbe {
       part /= 2;
       return OptionalLong.empty();
     }
-    return AdmissionWindow.isNear(meanNanos, baseNanos)
+    return AdmissionWindow.isNear(Math.max(meanNanos, smoothNanos), baseNanos)
         ? OptionalLong.of(Math.min(baseNanos, meanNanos))
         : OptionalLong.empty();
   }
