@@ -111,10 +111,7 @@ public final class Witnesses implements Endpoint {
     askers.add(link);
   }
 
-  /**
-   * A home whose file gives this region no columns takes any three answers, so each says what it
-   * can.
-   */
+  /** The home may reach none of a lane's keepers, so each replica says what it can. */
   private LogId endOf(Lane lane) {
     var own = lane.committed().logId();
     return lane.isKept() ? own : hearsay.apply(lane.id()).orElse(own);

@@ -181,6 +181,15 @@ class KeepersTest {
     assertARestoreIsNoticedInEveryLane(() -> world.layOut(new Layout(100, 100, 3, 100, 2)));
   }
 
+  @Test
+  void soIsOneThatReachesNoKeeperOfALane() {
+    begin(Settings.of(1, 32).withLanes(4).with(COLUMNS));
+    var lane = world.topology.lanes(world.in(0).getFirst().region).getFirst();
+    var keepers = region.stream().filter(it -> it.process.lane(lane).isKept()).toList();
+
+    assertARestoreIsNoticedInEveryLane(() -> world.cut(world.in(0), keepers));
+  }
+
   private void assertARestoreIsNoticedInEveryLane(Runnable meanwhile) {
     var home = world.in(0).getFirst();
     var snapshot = home.snapshot();
