@@ -22,8 +22,6 @@ import lantern.replication.relay.message.WanMessage.Head;
 import lantern.replication.relay.message.WanMessage.Path;
 import lantern.replication.wan.Wan;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RemoteSourceTest {
   private static final ReplicaId PARENT = new ReplicaId("lisbon-1");
@@ -35,10 +33,18 @@ class RemoteSourceTest {
   private final Wan child = wan(CHILD);
   private long nowNanos;
 
+  @Test
+  void aParentThatRestartsAtOnceIsNotHeldToItsFormerBeat() {
+    assertGivenTimeAfterARestart(100);
+  }
+
+  @Test
+  void aParentThatRestartsLateIsNotHeldToItsFormerBeat() {
+    assertGivenTimeAfterARestart(2000);
+  }
+
   /** An order may be on its way to it, and it would send what the next parent is asked for. */
-  @ParameterizedTest
-  @ValueSource(ints = {100, 2000})
-  void aParentThatRestartsIsNotHeldToItsFormerBeat(int downMillis) {
+  private void assertGivenTimeAfterARestart(int downMillis) {
     var source = new RemoteSource(child.link(PARENT), CODEC, true, random);
     hearANewProcess();
     source.receive(new Head(1, 0, RelayTiming.FAST_NANOS));
