@@ -38,6 +38,6 @@
 | A home is well within 180 s of a program that filled its disks twice | 3 of 8 seeds; 155 s to over 400 | 3 of 7; 155 s to over 400 |
 | A region with a small heap catches up with no second copy | 7 of 12 seeds | 3 of 8 |
 
-In the first, the write-ahead log must rotate before it can record a trim, and the other program has taken the room for that. It is now marked `crowded-disk-frees-late`. One further seed, before and after, dropped a lane whose files were whole. The cause of that, and of the second copies, was not looked for.
+In the first, the write-ahead log must rotate before it can record a trim, and the other program has taken the room for that. It is now marked `crowded-disk-frees-late`. One further seed, before and after, dropped a lane whose files were whole. [That has its own entry](late-snapshot-drops-the-lane.md). The cause of the second copies was not looked for.
 
 **Tests.** `HousekeepingTest` in the simulator, whose disks now charge for deletions. `DiskDuties` checks on every seed that no thread does both kinds of work. `housekeeping.test.ts` hangs a real replica's deletions.

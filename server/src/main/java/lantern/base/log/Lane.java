@@ -163,19 +163,24 @@ public final class Lane {
     return !isInstalling && index.durableThrough() >= log.firstPosition() - 1;
   }
 
-  /** Replaces the lane with another replica's heads and the oldest entry that it holds. */
-  public void install(
+  /**
+   * Replaces the lane with another replica's heads and the oldest entry that it holds. False, with
+   * the lane as it was, if the heads have been given up meanwhile.
+   */
+  public boolean install(
       LaneIndex.Import heads, long wholeAtPosition, Entry first, Entry configuration) {
     check(isKept(), "a lane that is not kept stays empty");
     isInstalling = false;
     if (isVoter() && holds(first)) {
       // It may have helped to commit that entry and those after it, so it keeps them.
       log.commit(first.position());
-      return;
+      return true;
     }
+    if (!heads.renew()) return false;
     dropLog();
     log.startAt(first, configuration);
     heads.finish(first.position(), wholeAtPosition);
+    return true;
   }
 
   public void commit(long throughPosition) {

@@ -139,6 +139,11 @@ public interface LaneIndex {
     boolean add(byte[] piece);
 
     /**
+     * Keeps the pieces for {@link #finish}. False if they have waited so long that they are gone.
+     */
+    boolean renew();
+
+    /**
      * Replaces all that the index held. The next entry applied is {@code firstPosition}, and the
      * index is whole again at {@code wholeAtPosition}, the exporter's position at its end.
      */

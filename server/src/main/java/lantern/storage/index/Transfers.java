@@ -67,9 +67,7 @@ final class Transfers implements AutoCloseable {
   /** Call it in each background round. */
   void forgetAbandoned() {
     exports.removeIf(export -> export.idleRounds.incrementAndGet() > MAX_IDLE_ROUNDS);
-    for (var incoming : imports) {
-      if (incoming.idleRounds.incrementAndGet() > MAX_IDLE_ROUNDS) incoming.abandon();
-    }
+    imports.forEach(Incoming::abandonIfIdle);
   }
 
   @Override
@@ -133,9 +131,19 @@ final class Transfers implements AutoCloseable {
     }
 
     @Override
+    public synchronized boolean renew() {
+      idleRounds.set(0);
+      return imports.contains(this);
+    }
+
+    @Override
     public synchronized void finish(long firstPosition, long wholeAtPosition) {
       installer.install(pieces.finish(), firstPosition, wholeAtPosition);
       imports.remove(this);
+    }
+
+    synchronized void abandonIfIdle() {
+      if (idleRounds.incrementAndGet() > MAX_IDLE_ROUNDS) abandon();
     }
 
     synchronized void abandon() {

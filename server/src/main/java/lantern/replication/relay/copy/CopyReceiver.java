@@ -196,8 +196,8 @@ public final class CopyReceiver {
     var first = install.first();
     if (localLane.isHome() && first.position() <= localLane.position()) return false;
     tally.received(first);
+    if (!lane.install(heads(), install.wholeAtPosition(), first, install.roster())) return false;
     tally.admitted(first);
-    lane.install(heads(), install.wholeAtPosition(), first, install.roster());
     localLane.noteInstalled();
     heads = null;
     return true;
