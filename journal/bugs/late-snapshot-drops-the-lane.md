@@ -19,4 +19,4 @@ The question and the giving up share a lock, so the heads cannot go between the 
 
 **A wrong guess.** The log's start seemed to be taken for lost, after a trim on an expiry that no entry had yet. Only a restart checks that, and the scenario has none.
 
-**Tests.** `LateInstallTest` fails a lagging voter's fsyncs for 90 s while its snapshot arrives. It fails without the fix, and a mutant keeps it so.
+**Tests.** `LateInstallTest` fails a lagging voter's fsyncs for 90 s while its snapshot arrives. It fails without the fix, and a mutant keeps it so. All four seeds pass with the fix.
