@@ -30,13 +30,14 @@ import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
+import lantern.storage.disk.FaultyVolume;
 import lantern.storage.disk.FileVolume;
 import lantern.storage.disk.LaneReader;
 import lantern.storage.disk.SerialExecutor;
 import lantern.storage.disk.Workers;
 import org.jspecify.annotations.Nullable;
 
-/** A replica with one lane: a log in memory, and a real index on real files. */
+/** A replica with one lane: a log in memory, and a real index on real or simulated files. */
 final class IndexRig implements AutoCloseable {
   static final Region HOME = new Region("home");
   static final LaneId LANE = new LaneId(HOME, 0);
@@ -50,6 +51,7 @@ final class IndexRig implements AutoCloseable {
   static final int TAP_BYTES = 1 << 20;
 
   final Path folder;
+  private final @Nullable FaultyVolume simulated;
   private final Workers workers;
   IndexLimits limits;
   MemoryLog log = new MemoryLog();
@@ -79,6 +81,16 @@ final class IndexRig implements AutoCloseable {
   }
 
   IndexRig(Path folder, long topicsInMemory, Workers workers) {
+    this(folder, null, topicsInMemory, workers);
+  }
+
+  IndexRig(FaultyVolume simulated) {
+    this(null, simulated, IndexLimits.ofThisMachine().topicsInMemory(), new InlineApply());
+  }
+
+  private IndexRig(
+      Path folder, @Nullable FaultyVolume simulated, long topicsInMemory, Workers workers) {
+    this.simulated = simulated;
     this.workers = workers;
     this.limits = new IndexLimits(1 << 20, topicsInMemory, 1 << 20, TAP_BYTES, 1);
     this.folder = folder;
@@ -99,10 +111,10 @@ final class IndexRig implements AutoCloseable {
 
   void start() {
     try {
-      volume = new FileVolume(folder, _ -> {});
+      if (simulated == null) volume = new FileVolume(folder, _ -> {});
       indexes =
           new Indexes(
-              volume,
+              simulated == null ? volume : simulated,
               workers,
               _ -> new Reader(),
               HOME,
@@ -204,7 +216,8 @@ final class IndexRig implements AutoCloseable {
   public void close() {
     indexes.close();
     try {
-      volume.close();
+      if (simulated == null) volume.close();
+      else simulated.closeFiles();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
