@@ -44,6 +44,8 @@ final class UpgradeCommand {
   private static void explain(ClusterView view) {
     var upgrade = view.upgrade();
     upgrade.waitsFor().forEach(why -> System.err.println("refused: " + Terminal.oneLine(why)));
+    // Even a refused order may have closed the way back.
+    if (upgrade.level() > 0) System.err.println(upgrade.describe());
     String cause;
     if (upgrade.level() == 0) {
       var first = view.regions().getFirst().replicas().getFirst();
