@@ -87,3 +87,7 @@ The line no longer judges stalls, silences or floods by itself, and is the windo
 - A sudden load on a slow home is refused while the window grows, where 10 MB/s was presumed. In the model, 12 MB/s through one door with fsyncs of 220 ms lost about 7,000 publishes on both. From a cold start into an overload with answers of 1.8 s, the window needs most of a minute.
 - At 5% over the capacity, a door goes in and out of overload, and answers take up to a second.
 - A probe costs a far home 2 to 5% of its rate.
+
+## A door that has had no answer
+
+The first version gave such a door only its floor of 256 KiB. `GreedyClientsTest` then failed: a burst of 2.6 MB, well within its share, no longer passed whole while the home was slow to answer. The window is now 2.5 MiB until the first answer. That has a price. With 2.5 MiB, as with 4, a flood on a new door is refused after 1,286 ms, so `SuddenFloodTest` keeps the mark that it had in 0.5.0. No rule that meets both was found.

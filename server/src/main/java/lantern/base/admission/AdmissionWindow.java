@@ -30,6 +30,9 @@ final class AdmissionWindow {
   /** With less, one busy leader would hold the whole window, and the others would idle. */
   private static final long FLOOR_BYTES = 256 << 10;
 
+  /** Before the first answer there is no rate to go by, so a burst of this much passes whole. */
+  private static final long UNMEASURED_BYTES = 2560 << 10;
+
   /** With less than this inside, a door makes no queue worth the name. */
   private static final long NO_QUEUE_BYTES = 32 << 10;
 
@@ -65,6 +68,7 @@ final class AdmissionWindow {
   private double rate;
   private double bestRate;
 
+  private boolean hasBeenAnswered;
   private long baseNanos;
   private long insideBytes;
   private long overloadedUntilNanos;
@@ -155,6 +159,7 @@ final class AdmissionWindow {
 
   /** Call it after {@link #noteOut}. */
   void noteStored(long bytes, Entry entry, long nowNanos) {
+    hasBeenAnswered = true;
     shortfall.noteStored(bytes, insideBytes, bestRate, nowNanos);
     if (rounds.endIfDue(calmNanos(), nowNanos) instanceof Round round) learn(round, nowNanos);
     long tookNanos = nowNanos - entry.atNanos;
@@ -201,6 +206,7 @@ final class AdmissionWindow {
   }
 
   private long calmBytes(long nowNanos) {
+    if (!hasBeenAnswered) return UNMEASURED_BYTES;
     double latestRate = Math.max(rate, rounds.storedRateSoFar(shortfall.movedAtNanos()));
     return (isAbroad ? CALM_FLOOR_ABROAD_BYTES : FLOOR_BYTES)
         + (long) (latestRate * calmNanos())

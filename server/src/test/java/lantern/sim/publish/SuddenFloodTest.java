@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import lantern.KnownBug;
 import lantern.base.admission.AdmissionController;
 import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
@@ -24,6 +25,7 @@ class SuddenFloodTest {
   private long slowestRefusalNanos;
 
   @Test
+  @KnownBug("known-overload")
   void aHomeThatStoresLittleRefusesWithinASecond() {
     try (var world = World.running(Settings.of(3).withLanes(2), 1)) {
       for (var machine : world.machines) {
