@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
@@ -106,9 +107,35 @@ final class Nemesis implements Watcher {
     if (world.random.nextInt(3) > 0 || fewestVoters(victim.region) < 3 || victim.isAlone()) return;
     world.settle().trace("a lasting disk fault at " + victim);
     Runnable mend = world.random.nextBoolean() ? victim.hangDisk() : disks.runShort(victim);
+    var isMended = new AtomicBoolean();
+    Runnable mendOnce =
+        () -> {
+          if (!isMended.getAndSet(true)) mend.run();
+        };
+    endIfItCostsTheMajority(victim, isMended, mendOnce);
     world.runFor(Duration.ofSeconds(5));
     world.requireProgress(world.machines.stream().filter(it -> !it.equals(victim)).toList());
-    mend.run();
+    mendOnce.run();
+  }
+
+  /**
+   * A neighbour may find old damage only now, and start a lane over. It must not vote until a
+   * majority has confirmed it, so if that needs the victim, the fault is no longer the only one.
+   */
+  private void endIfItCostsTheMajority(Machine victim, AtomicBoolean isMended, Runnable mend) {
+    if (isMended.get()) return;
+    long out =
+        world.in(victim.region).stream()
+            .filter(it -> it.equals(victim) || (it.wasDamaged && isUnconfirmed(it)))
+            .count();
+    if (out > (fewestVoters(victim.region) - 1) / 2) mend.run();
+    world.time.after(SECONDS.toNanos(10), () -> endIfItCostsTheMajority(victim, isMended, mend));
+  }
+
+  private static boolean isUnconfirmed(Machine machine) {
+    return machine.isUp()
+        && machine.process.report().groups().stream()
+            .anyMatch(group -> group.voters().contains(machine.id) && !group.confirmed());
   }
 
   /** Longer than a short retention, so that the other faults meet a hold. */
