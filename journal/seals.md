@@ -43,6 +43,7 @@ Instead all replicas seal the same entries, one for each 2 s of a lane's clock. 
 - The first test on real processes restored a rollback guard that `lantern dev` does not use. The real guard caught the rollback, and one test passed with no seal involved. Each test now asserts first that the home alone gives the lost cursor out again.
 - With a new entry each second, and a question each 800 ms, a desk was expected to miss none. But two such paces in a row skip some, and up to 5 of 90 returning clients had to wait for the home. The period is now 2 s.
 - A seal kept its entries unpacked, at up to 4 KiB for a forged one. A connection holds its seals until they are cleared, so they are now kept as bytes.
+- All replicas were thought to seal the same entries. But a notary that starts in the middle of a period, whose first entry has left memory, seals a later one. In seed 57 of `strays` a client's seal of entry 430 was cleared, and replaced by one of 428. Nothing had been rolled back, but the client could no longer have shown the loss of 429 or 430. A notary now keeps the later entry of any sound seal. Holding the seal back until the next period would also do, but makes its holder wait.
 
 ## What it costs
 

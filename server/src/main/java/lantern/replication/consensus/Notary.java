@@ -85,19 +85,37 @@ final class Notary {
     if (key.equals(SealKey.NONE)) return;
     var histories = groups.stream().map(group -> new CommittedHistory(group.lane)).toList();
     unread.clear();
+    var entries = new ArrayList<SealedEntry>();
+    for (int lane = 0; lane < groups.size(); lane++) {
+      entries.add(histories.get(lane).seal(checkpoints.get(lane).entry()));
+    }
     var cleared = new ArrayList<Long>();
     for (var seal : asked.seals()) {
-      if (!key.hasSigned(seal)) desk.count(Verdict.UNSIGNED);
-      else if (isSound(seal, histories, nowNanos)) desk.count(Verdict.SOUND);
-      else continue;
+      if (!key.hasSigned(seal)) {
+        desk.count(Verdict.UNSIGNED);
+      } else if (isSound(seal, histories, nowNanos)) {
+        desk.count(Verdict.SOUND);
+        keepLater(entries, seal);
+      } else {
+        continue;
+      }
       cleared.add(seal.digest());
     }
-    var entries =
-        IntStream.range(0, groups.size())
-            .mapToObj(lane -> histories.get(lane).seal(checkpoints.get(lane).entry()))
-            .toList();
     claimsOf(entries).forEach(sound::add);
     desk.take(new SealAnswer(key.sign(home, entries), cleared));
+  }
+
+  /**
+   * A notary that starts in the middle of a period seals a later entry than the others. A seal that
+   * replaces one of those must not go back, or its holder would lose evidence.
+   */
+  private static void keepLater(List<SealedEntry> entries, Seal cleared) {
+    for (var claim : claimsOf(cleared.entries())) {
+      var own = entries.get(claim.lane);
+      if (claim.entry.epoch().equals(own.epoch()) && claim.entry.position() > own.position()) {
+        entries.set(claim.lane, claim.entry);
+      }
+    }
   }
 
   /** Acts on each entry that is not. The seal is judged again when it is next shown. */

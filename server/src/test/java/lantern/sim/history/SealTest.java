@@ -258,6 +258,26 @@ class SealTest {
     assertEquals(given + crowd.size(), world.counts.get("seals given"));
   }
 
+  @Test
+  void aSealFromAReplicaThatHasJustStartedIsNotReplacedByAnOlderOne() {
+    begin(3);
+    world.runFor(ofSeconds(60));
+    for (int round = 0; round < 10; round++) {
+      home.getLast().cutPower().start();
+      world.runUntil("it is well", () -> world.isWell(home.getLast()));
+      world.runFor(ofSeconds(round).dividedBy(5));
+      for (int i = 0; i < 3; i++) store();
+      witness = new SealBearer(world, topic.home()).exchangeAt(home.getLast());
+      var held = witness.seal.entries();
+
+      var given = witness.exchangeAt(home.getFirst()).seal.entries();
+
+      for (int lane = 0; lane < held.size(); lane++) {
+        assertTrue(given.get(lane).position() >= held.get(lane).position());
+      }
+    }
+  }
+
   private static void revertUnseen(Machine machine, Machine.Snapshot snapshot) {
     machine.revert(snapshot).disk.marker.hasClockLeapt = false;
   }
