@@ -112,6 +112,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [A quick loop, and scenarios that rested on one seed](a-quick-loop.md)
 - [The generator's own delay](the-generators-own-delay.md)
+- [Testing the mended answers](testing-the-mended-answers.md)
 - [Real storage in the simulator](real-storage-in-the-simulator.md)
 - [Sweeping the simulator](sweeping-the-simulator.md)
 - [What the audit found, run by run](audit-runs.md)

@@ -50,3 +50,17 @@ A median lets up to half of the seeds miss by any amount, and the misses of five
 `DamageTest` now waits for a checkpoint before it deletes old segments. That left the case with no checkpoint untested, so a second test requires a new epoch there.
 
 `SmallHeapTest.aRegionWith512MibCatchesUpWithNoSecondCopy` then failed on seed 1. Two seeds of six send 260 to 947 second copies, on 0.5.0 and on the new build alike. A marked test, `catching-up-second-copies`, requires none in every seed. The unmarked one requires none in one of five, which is weaker than before.
+
+Later changes drew again, and five more scenarios failed:
+
+- `PlanningTest.twoHomesBurstWhileEveryEgressIsCapped` misses on 4 of 40 seeds of 0.5.0, and `LinkFaultTest.aVeryThinLinkWithALargeBacklogIsKeptBusy` on 4 of 12. Both take medians now.
+- `WayOutTest` missed on 5 of 12 seeds of 0.5.0, and that was a bug. A puller drew its scout from the whole region, so among three it mostly asked a replica that it was polling already. A detour stood still for over 6 s. The scout is now drawn from the others, and 18 of 18 seeds pass.
+- `DamageTest` and `CrowdedDiskTest` each assumed a moment that they now wait for.
+
+A second reader found the medians weaker than what they replaced, since nothing bounded the worst seed. Each now has a ceiling for every seed, and `routing-misses-its-aims` lists the misses. A minority of seeds may still miss the aim.
+
+## What else a redraw finds
+
+Several mutants stopped being caught, because their scenarios no longer reached the broken line. Each has a test that does now. `strays` seed 46 hung one disk of three just before a second replica found old damage and started a lane over. The region rightly waited, so the simulator now ends that fault when it is no longer the only one.
+
+One full run of `.ci/run` took 466 minutes of processor time, which is 15 minutes on 32 cores at best.
