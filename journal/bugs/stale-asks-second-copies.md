@@ -43,3 +43,15 @@ Three bugs broke promise 4. No subscriber got an event twice. The lines at fault
 ## Did they become likelier?
 
 The two seeds were among about 1,000, against 1 in 10,000 on 0.5.0. Both followed a disk's rollback, but in neither did the rollback matter, except as a quick restart. No change since 0.5.0 was found in either path. The rates were not measured again.
+
+## A fourth: a copy gave up its snapshot, and dropped good pieces
+
+**Found by** seed 28 on 3c3069df, just after the three fixes.
+
+**Cause.** An unfinished copy bears the epoch that its snapshot ends in. The home went back and began a new epoch before that end, so the index started over. The lane's mark then took the epoch of its own last entry, at the same position and chain. `Reassembly` took that for another history, and dropped 8 pieces, which were ordered again.
+
+**Wrong guess.** The three fixes were suspected. None of their lines is at fault, and 0.5.0 has both the borrowed epoch and the comparison. The seed was not played without them.
+
+**Fix.** The pieces stay when the mark only returns to its own entry's epoch. Each must still follow the chain to be stored.
+
+**Test.** Seed 28, whose story is the same up to the drop. There is no directed test.

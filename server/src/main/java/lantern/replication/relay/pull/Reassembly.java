@@ -79,6 +79,7 @@ public final class Reassembly {
    */
   boolean followLane() {
     var present = localLane.mark();
+    if (hasShedBorrowedEpoch(present)) mark = present;
     boolean isSameHistory = mark.position() == 0 || present.epoch().equals(mark.epoch());
     if (present.position() > mark.position() && isSameHistory) {
       mark = present;
@@ -91,6 +92,14 @@ public final class Reassembly {
       reached(start());
     }
     return !broken && mark.equals(present);
+  }
+
+  /** An unfinished copy bears its snapshot's epoch only until the index gives that snapshot up. */
+  private boolean hasShedBorrowedEpoch(LogId present) {
+    return present.position() == mark.position()
+        && present.chain() == mark.chain()
+        && !present.epoch().equals(mark.epoch())
+        && present.equals(localLane.lane().committed().logId());
   }
 
   PullWindow window() {
