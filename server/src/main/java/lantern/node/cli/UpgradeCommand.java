@@ -35,7 +35,8 @@ final class UpgradeCommand {
           explain(view);
           return 1;
         }
-        client.finishUpgrade(Credentials.forAdmin(config));
+        // The others count a stopped replica's last word for seconds, and would close the way back.
+        if (view.upgrade().waitsFor().isEmpty()) client.finishUpgrade(Credentials.forAdmin(config));
         Thread.sleep(ROUND_GAP);
       }
     }
