@@ -8,7 +8,7 @@ package lantern.base.cluster;
  */
 public enum FeatureLevel {
   BASE("0.5.0"),
-  SEALS_AND_OWNERS("0.6.0");
+  RELEASE_0_6("0.6.0");
 
   private static final FeatureLevel[] ALL = values();
   public static final FeatureLevel NEWEST = ALL[ALL.length - 1];

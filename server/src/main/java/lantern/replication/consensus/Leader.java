@@ -182,7 +182,7 @@ final class Leader implements Role, Appender {
     boolean needsOne =
         group.lane.id().number() == 0
             && configuration.sealKey().equals(SealKey.NONE)
-            && host.levels.allows(FeatureLevel.SEALS_AND_OWNERS);
+            && host.levels.allows(FeatureLevel.RELEASE_0_6);
     return needsOne ? Optional.of(configuration.with(SealKey.draw(host.random))) : Optional.empty();
   }
 

@@ -94,7 +94,7 @@ class ReleasesTest {
   void itsConnectionEndsWhenTheFloorRisesAndItsNextCallIsToldWhy() throws IOException {
     try (var caller = call(of050())) {
       read(caller);
-      levels.raiseFloor(FeatureLevel.SEALS_AND_OWNERS);
+      levels.raiseFloor(FeatureLevel.RELEASE_0_6);
       send(caller, new byte[16]);
       assertThrows(IOException.class, () -> read(caller));
       assertEquals(0, b.frames.get());
@@ -107,7 +107,7 @@ class ReleasesTest {
 
   @Test
   void aCallFromAboveTheFirstLevelIsInAFormatThat050Refuses() throws Exception {
-    levels.raiseFloor(FeatureLevel.SEALS_AND_OWNERS);
+    levels.raiseFloor(FeatureLevel.RELEASE_0_6);
     b.loop.submit(() -> b.network.dial(A, Service.RELAY)).get();
     try (var called = portOfA.accept()) {
       var greeting = read(called);
@@ -118,7 +118,7 @@ class ReleasesTest {
 
   @Test
   void butARollCallStillReachesAnOldImageOf050() throws Exception {
-    levels.raiseFloor(FeatureLevel.SEALS_AND_OWNERS);
+    levels.raiseFloor(FeatureLevel.RELEASE_0_6);
     b.loop.submit(() -> b.network.dial(A, Service.ROLL_CALL)).get();
     try (var called = portOfA.accept()) {
       assertEquals(cluster, nameAsOldReleasesReadIt(called));

@@ -44,7 +44,7 @@ class OwnersTest {
         "writers may be named",
         () ->
             world.machines.stream()
-                .allMatch(it -> it.process.replica.levels().allows(FeatureLevel.SEALS_AND_OWNERS)));
+                .allMatch(it -> it.process.replica.levels().allows(FeatureLevel.RELEASE_0_6)));
   }
 
   private Draft event(Writer writer) {
