@@ -1,4 +1,4 @@
-# Sydney has its share of the full load: a cold storm, a warm one, starved hosts and a lost zone.
+# Sydney has its share of the full load: a cold storm, a warm one, starved hosts, a cut and a lost zone.
 # Play it on the layout one-region. one-region.faults has the faults.
 topics: 750000
 viewers: {count: 440000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 440, switches_per_s: 2200}
@@ -21,5 +21,8 @@ phases:
   - {name: after-2, seconds: 10}
   - {name: three-slow, seconds: 20}   # 150 s
   - {name: well, seconds: 15}         # 170 s
-  - {name: 13-die, seconds: 15}       # 185 s
+  # 185 s: Sydney's replicas reach no others, until 205 s
+  - {name: cut-off, seconds: 20, touches: [sydney]}
+  - {name: healed, seconds: 40, touches: [sydney]}
+  - {name: 13-die, seconds: 15}       # 245 s
 settle_s: 30
