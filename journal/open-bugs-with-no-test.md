@@ -13,5 +13,4 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It still shows on saturated machines. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
 | A thin replica that covers keeps its backlog | [Three runs on real processes](bugs/thin-cover-keeps-its-backlog.md) | Nineteen settings in the simulator did not show it |
 | A few 429s when the MTU falls or hosts stall | The audit, in some runs | [Both were tried in the simulator](bugs/slow-disks-elect-nobody.md), and neither showed |
-| Events can expire a moment early after many elections | Seeds 213 and 222 of `CrowdedDiskTest`'s twice-filled disks, at 25a54f26, in terms 196 and 202. The log expired 20 and 31 ms early. A guess, not checked: the lane's clock gains a little at each election, until it has used up the margin in `Retention` | It showed in 2 seeds of 63, and any shift of timing draws others |
 | A padded `close_notify` drops answers | [It follows from the fix](bugs/close-notify-drops-answers.md) | The tests' TLS client is the JDK's, which pads its alerts to 35 bytes |

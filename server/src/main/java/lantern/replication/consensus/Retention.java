@@ -24,7 +24,18 @@ public final class Retention {
   /**
    * @param maxHold how long a region may lack an event, or be out of reach, and still count
    */
-  public record Policy(Duration retention, Duration maxHold) {}
+  public record Policy(Duration retention, Duration maxHold) {
+    /** One part in this many is 500 per million, the most that NTP changes a clock's rate. */
+    private static final int DRIFT_DIVISOR = 2000;
+
+    /** More could keep an event past the time by which it must have expired. */
+    private static final long MAX_DRIFT_MILLIS = 1000;
+
+    /** How long a clock that runs fast must wait for {@code retention} to have passed. */
+    private Duration safeRetention() {
+      return retention.plusMillis(Math.min(retention.toMillis() / DRIFT_DIVISOR, MAX_DRIFT_MILLIS));
+    }
+  }
 
   record Limits(long reachedThrough, long expiredThrough) {}
 
@@ -120,7 +131,7 @@ public final class Retention {
         long absentMillis = clockMillis - absence.sinceClockMillis();
         if (absentMillis > policy.maxHold.toMillis() && !receipts.isPresent(nowNanos)) continue;
         has = Math.max(has, absence.receivedThrough());
-        if (absentMillis >= policy.retention.toMillis()) {
+        if (absentMillis >= policy.safeRetention().toMillis()) {
           had = Math.max(had, absence.receivedThrough());
         }
       }
@@ -140,7 +151,7 @@ public final class Retention {
 
   /** What had reached every counted region a retention before this lane time, by the log alone. */
   long expiredByClock(LaneLog log, long clockMillis) {
-    return log.reachedAsOf(clockMillis - policy.retention.toMillis() + REACHED_AGE_MILLIS);
+    return log.reachedAsOf(clockMillis - policy.safeRetention().toMillis() + REACHED_AGE_MILLIS);
   }
 
   private static boolean lags(Receipts receipts, LaneLog log, long clockMillis, long nowNanos) {
@@ -171,7 +182,9 @@ public final class Retention {
 
   private Kept noReceipts(History history, long nowNanos) {
     var byRegion = new LinkedHashMap<Region, Receipts>();
-    topology.regions().forEach(it -> byRegion.put(it, new Receipts(policy.retention, nowNanos)));
+    topology
+        .regions()
+        .forEach(it -> byRegion.put(it, new Receipts(policy.safeRetention(), nowNanos)));
     return new Kept(history, byRegion);
   }
 
