@@ -4,17 +4,25 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The regions and replicas that this process was started with. While a new config file is rolled
- * out, peers may know of more or fewer, so messages name regions and replicas and never count them.
+ * The regions and replicas of the config file in force. While a new file is rolled out, peers may
+ * know of more or fewer, so messages name regions and replicas and never count them.
+ *
+ * <p>Any thread may read it. Each thread that runs cores has its own, which it makes {@link
+ * #become} the next between two turns. So whatever a core derives from it and keeps must {@link
+ * #follow} it. A region or replica that has left is still answered for, since links and timers may
+ * name it.
  */
 public final class Topology {
   /** Part of the disk and peer formats: it decides which lane holds a topic. */
@@ -23,13 +31,38 @@ public final class Topology {
   /** A plan for every lane in every region must fit one message. */
   public static final int MAX_REGIONS = 32;
 
-  private final Map<Region, List<ReplicaId>> replicas = new LinkedHashMap<>();
-  private final Map<ReplicaId, Region> regionOf = new HashMap<>();
-  private final Map<Region, List<LaneId>> lanesByHome = new HashMap<>();
-  private final List<Region> regions;
-  private final List<LaneId> lanes;
+  /** The maps also have those that were listed earlier. */
+  private record Listing(
+      List<Region> regions,
+      List<LaneId> lanes,
+      Set<Region> listedRegions,
+      Set<ReplicaId> listedReplicas,
+      Map<Region, List<ReplicaId>> replicas,
+      Map<ReplicaId, Region> regionOf,
+      Map<Region, List<LaneId>> lanesByHome) {
+    static final Listing EMPTY =
+        new Listing(List.of(), List.of(), Set.of(), Set.of(), Map.of(), Map.of(), Map.of());
+  }
+
+  /**
+   * Tells of changes when it is asked. It suits an object that does not last, unlike a follower.
+   */
+  public final class Changes {
+    private int seen = version;
+
+    /** Whether the topology has changed since the last call. */
+    public boolean take() {
+      if (seen == version) return false;
+      seen = version;
+      return true;
+    }
+  }
+
+  private final List<LongConsumer> followers = new ArrayList<>();
   private final int lanesPerHome;
   private final Layout layout;
+  private volatile Listing listing;
+  private int version;
 
   public Topology(SequencedMap<Region, List<ReplicaId>> replicas, int lanesPerHome) {
     this(replicas, lanesPerHome, Layout.DEFAULT);
@@ -37,15 +70,64 @@ public final class Topology {
 
   public Topology(SequencedMap<Region, List<ReplicaId>> replicas, int lanesPerHome, Layout layout) {
     this.layout = layout;
-    this.regions = List.copyOf(replicas.keySet());
     this.lanesPerHome = lanesPerHome;
-    replicas.forEach(
+    this.listing = list(replicas, Listing.EMPTY);
+  }
+
+  private Listing list(SequencedMap<Region, List<ReplicaId>> listed, Listing before) {
+    var replicas = new HashMap<>(before.replicas);
+    var regionOf = new HashMap<>(before.regionOf);
+    var lanesByHome = new HashMap<>(before.lanesByHome);
+    var lanes = new ArrayList<LaneId>();
+    var all = new HashSet<ReplicaId>();
+    listed.forEach(
         (region, ids) -> {
-          this.replicas.put(region, List.copyOf(ids));
+          replicas.put(region, List.copyOf(ids));
           ids.forEach(id -> regionOf.put(id, region));
-          lanesByHome.put(region, newLanes(region, lanesPerHome));
+          all.addAll(ids);
+          lanes.addAll(lanesByHome.computeIfAbsent(region, _ -> newLanes(region, lanesPerHome)));
         });
-    this.lanes = regions.stream().flatMap(home -> lanes(home).stream()).toList();
+    var regions = List.copyOf(listed.keySet());
+    return new Listing(
+        regions, List.copyOf(lanes), new HashSet<>(regions), all, replicas, regionOf, lanesByHome);
+  }
+
+  /** One that lists the same, and changes by itself. */
+  public Topology copy() {
+    return new Topology(byRegion(), lanesPerHome, layout);
+  }
+
+  /** A new map on each call. */
+  public SequencedMap<Region, List<ReplicaId>> byRegion() {
+    var now = listing;
+    var all = new LinkedHashMap<Region, List<ReplicaId>>();
+    now.regions.forEach(
+        region -> all.put(region, Objects.requireNonNull(now.replicas.get(region))));
+    return all;
+  }
+
+  /** Lists what the other does, and then runs the followers in the order in which they came. */
+  public void become(Topology next, long nowNanos) {
+    var listed = next.byRegion();
+    if (next.regions().equals(regions()) && listed.equals(byRegion())) return;
+    listing = list(listed, listing);
+    version++;
+    for (var follower : List.copyOf(followers)) follower.accept(nowNanos);
+  }
+
+  /** Gives the follower the time now, and again after each change, for the life of the process. */
+  public void follow(LongConsumer follower, long nowNanos) {
+    follower.accept(nowNanos);
+    followers.add(follower);
+  }
+
+  /** The same, for one that needs no time. */
+  public void follow(Runnable follower) {
+    follow(_ -> follower.run(), 0);
+  }
+
+  public Changes changes() {
+    return new Changes();
   }
 
   private static List<LaneId> newLanes(Region home, int count) {
@@ -53,23 +135,23 @@ public final class Topology {
   }
 
   public List<Region> regions() {
-    return regions;
+    return listing.regions;
   }
 
   public boolean has(Region region) {
-    return replicas.containsKey(region);
+    return listing.listedRegions.contains(region);
   }
 
   public boolean has(ReplicaId id) {
-    return regionOf.containsKey(id);
+    return listing.listedReplicas.contains(id);
   }
 
   public List<ReplicaId> replicas(Region region) {
-    return Objects.requireNonNull(replicas.get(region));
+    return Objects.requireNonNull(listing.replicas.get(region));
   }
 
   public Region regionOf(ReplicaId id) {
-    return Objects.requireNonNull(regionOf.get(id));
+    return Objects.requireNonNull(listing.regionOf.get(id));
   }
 
   /** The other replicas of this one's region. */
@@ -82,13 +164,13 @@ public final class Topology {
   }
 
   public List<LaneId> lanes(Region home) {
-    return lanesByHome.get(home) instanceof List<LaneId> known
+    return listing.lanesByHome.get(home) instanceof List<LaneId> known
         ? known
         : newLanes(home, lanesPerHome);
   }
 
   public List<LaneId> lanes() {
-    return lanes;
+    return listing.lanes;
   }
 
   public Layout layout() {
@@ -97,7 +179,7 @@ public final class Topology {
 
   /** With no other home there is nothing to share out. */
   public List<Column> columns(Region region) {
-    return Column.all(regions.size() == 1 ? 1 : layout.columns(replicas(region).size()));
+    return Column.all(regions().size() == 1 ? 1 : layout.columns(replicas(region).size()));
   }
 
   /**
@@ -160,6 +242,6 @@ public final class Topology {
   }
 
   private int slot(LaneId lane) {
-    return regions.indexOf(lane.home()) * lanesPerHome + lane.number();
+    return regions().indexOf(lane.home()) * lanesPerHome + lane.number();
   }
 }
