@@ -69,6 +69,10 @@ final class AdmissionWindow {
   private double bestRate;
 
   private boolean hasBeenAnswered;
+
+  /** The last round of an overload was offered over twice the best rate. */
+  private boolean isFlood;
+
   private long baseNanos;
   private long insideBytes;
   private long overloadedUntilNanos;
@@ -105,6 +109,13 @@ final class AdmissionWindow {
     return insideBytes <= bytesStoredIn(baseNanos + slackNanos(baseNanos) / 2);
   }
 
+  /** A flood gives up the least slack, since light projects wait in whatever queue it makes. */
+  boolean hasRoomBesideTheLight(long nowNanos) {
+    boolean givesWay = isFlood && isOverloaded(nowNanos);
+    return hasRoom(nowNanos)
+        && (!givesWay || insideBytes < plainBytes() - bytesStoredIn(SLACK_NANOS));
+  }
+
   /** An overloaded home's line holds the least slack of work, and what a probe is keeping out. */
   long lineBytes(long nowNanos) {
     return bytesStoredIn(SLACK_NANOS) + plainBytes() - bytes(nowNanos);
@@ -125,6 +136,7 @@ final class AdmissionWindow {
   void noteOverload(long nowNanos) {
     if (!isOverloaded(nowNanos)) {
       raises = 0;
+      isFlood = false;
       bestRate = rate = Math.max(rate, rounds.storedRateSoFar(shortfall.movedAtNanos()));
       probe = new BaseProbe(isAbroad, raises, nowNanos);
     }
@@ -194,6 +206,7 @@ final class AdmissionWindow {
     // A probe stores less on purpose. Otherwise, with no queue, a higher rate is believed at once.
     if (probe == null) rate = isNear ? Math.max(smoothRate, round.storedRate()) : smoothRate;
     if (round.offeredRate() < FALLEN_LOAD * bestRate) overloadedUntilNanos = nowNanos;
+    isFlood = round.offeredRate() > 2 * bestRate;
     if (isNear) confirmedAtNanos = nowNanos;
     if (probe == null && nowNanos - confirmedAtNanos > BaseProbe.intervalNanos(round.meanNanos()))
       probe = new BaseProbe(isAbroad, raises, nowNanos);

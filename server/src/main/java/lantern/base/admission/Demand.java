@@ -61,6 +61,10 @@ final class Demand {
     return asksLittle(account) && offeredByTheLight < admittedInAll;
   }
 
+  boolean hasLight() {
+    return offeredByTheLight > 0 && offeredByTheLight < admittedInAll;
+  }
+
   private boolean asksLittle(Account account) {
     return account.offered < Math.clamp(mostOffered / 8, mostAdmitted / 2, mostAdmitted);
   }

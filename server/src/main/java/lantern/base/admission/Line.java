@@ -60,7 +60,7 @@ final class Line {
 
   /** Any party's request would go straight in. */
   boolean isOpen(long nowNanos) {
-    return isEmpty() && window.hasRoom(nowNanos);
+    return isEmpty() && hasRoomForAnyone(nowNanos);
   }
 
   /**
@@ -155,7 +155,12 @@ final class Line {
   }
 
   private boolean hasRoomFor(Party party, long nowNanos) {
-    return window.hasRoom(nowNanos)
-        || (insideLightBytes < LIGHT_RESERVE_BYTES && demand.isLight(demand.of(party)));
+    if (demand.isLight(demand.of(party)))
+      return insideLightBytes < LIGHT_RESERVE_BYTES || window.hasRoom(nowNanos);
+    return hasRoomForAnyone(nowNanos);
+  }
+
+  private boolean hasRoomForAnyone(long nowNanos) {
+    return demand.hasLight() ? window.hasRoomBesideTheLight(nowNanos) : window.hasRoom(nowNanos);
   }
 }

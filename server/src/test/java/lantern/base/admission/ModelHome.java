@@ -46,11 +46,17 @@ final class ModelHome {
   /** How often a client sends a publish that is refused, a second apart. */
   int tries = 1;
 
+  /** Of a second project, with small events. Its publishes are in no stretch but {@link #quiet}. */
+  double quietPerSecond;
+
+  Stretch quiet = new Stretch();
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Lane> lanes = new ArrayList<>();
   private final List<AdmissionController> doors = new ArrayList<>();
+  private final Draft quietDraft;
   private final int oneWayMillis;
   private final double capacity;
   private List<Runnable> unsynced = new ArrayList<>();
@@ -70,6 +76,8 @@ final class ModelHome {
     this.capacity = capacity;
     var topic = Topic.parse(oneWayMillis == 0 ? "lisbon/a/b" : "sydney/a/b").orElseThrow();
     this.draft = new Draft(topic, new byte[10_000], null, OptionalLong.empty());
+    var other = Topic.parse(topic.home().name() + "/quiet/b").orElseThrow();
+    this.quietDraft = new Draft(other, new byte[200], null, OptionalLong.empty());
     for (int i = 0; i < laneCount; i++) lanes.add(new Lane());
     for (int i = 0; i < doorCount; i++) {
       doors.add(
@@ -107,11 +115,16 @@ final class ModelHome {
 
   private void offer() {
     after(1, this::offer);
-    double leftMillis = 1;
-    while ((leftMillis -= random.nextExponential() * 1000 / perSecond) > 0) attempt(stretch, 1);
+    offer(draft, perSecond, stretch);
+    if (quietPerSecond > 0) offer(quietDraft, quietPerSecond, quiet);
   }
 
-  private void attempt(Stretch began, int number) {
+  private void offer(Draft event, double rate, Stretch into) {
+    double leftMillis = 1;
+    while ((leftMillis -= random.nextExponential() * 1000 / rate) > 0) attempt(event, into, 1);
+  }
+
+  private void attempt(Draft draft, Stretch began, int number) {
     long askedAtNanos = nowNanos;
     Consumer<List<Outcome>> answer =
         outcomes -> {
@@ -122,7 +135,7 @@ final class ModelHome {
           }
           began.refused++;
           began.slowestRefusalMillis = Math.max(began.slowestRefusalMillis, millis);
-          if (number < tries) after(1000, () -> attempt(began, number + 1));
+          if (number < tries) after(1000, () -> attempt(draft, began, number + 1));
         };
     var door = doors.get(random.nextInt(doors.size()));
     var drafts = List.of(draft);

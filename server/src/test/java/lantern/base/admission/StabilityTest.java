@@ -82,6 +82,21 @@ final class StabilityTest {
     assertTrue(millis < 1000, millis + " ms");
   }
 
+  @Test
+  void aFloodKeepsUnderHalfTheSlackQueuedAheadOfAQuietProject() {
+    var home = new ModelHome(2, 0, 8, 1, 4 * CAPACITY);
+    home.quietPerSecond = 50;
+    home.run(16 * CAPACITY, 5);
+    home.quiet = new ModelHome.Stretch();
+
+    int stored = home.run(16 * CAPACITY, 10).storedMillis.size();
+
+    long millis = home.quiet.medianMillis();
+    assertTrue(millis * 1_000_000 < AdmissionWindow.SLACK_NANOS / 2, millis + " ms");
+    assertEquals(0, home.quiet.refused);
+    assertTrue(stored > 0.9 * 10 * 4 * CAPACITY, stored + " stored");
+  }
+
   /** Thirteen of forty replicas lead about three of eight lanes. */
   @Test
   void lanesThatElectNewLeadersRefuseNothing() {
