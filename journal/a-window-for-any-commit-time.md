@@ -83,7 +83,7 @@ The line no longer judges stalls, silences or floods by itself, and is the windo
 
 ## Costs
 
-- A flood no longer gets a shorter window for a quiet project's sake. Everyone's slack in an overload is 40 ms, where it was 80, or 8 for a flood.
+- At first a flood got no shorter window for a quiet project's sake. That was a mistake: see below.
 - A sudden load on a slow home is refused while the window grows, where 10 MB/s was presumed. In the model, 12 MB/s through one door with fsyncs of 220 ms lost about 7,000 publishes on both. From a cold start into an overload with answers of 1.8 s, the window needs most of a minute.
 - At 5% over the capacity, a door goes in and out of overload, and answers take up to a second.
 - A probe costs a far home 2 to 5% of its rate.
@@ -91,3 +91,19 @@ The line no longer judges stalls, silences or floods by itself, and is the windo
 ## A door that has had no answer
 
 The first version gave such a door only its floor of 256 KiB. `GreedyClientsTest` then failed: a burst of 2.6 MB, well within its share, no longer passed whole while the home was slow to answer. The window is now 2.5 MiB until the first answer. That has a price. With 2.5 MiB, as with 4, a flood on a new door is refused after 1,286 ms, so `SuddenFloodTest` keeps the mark that it had in 0.5.0. No rule that meets both was found.
+
+## A quiet project beside a flood
+
+The test: three replicas, one project that offers 3 million events a second, and one that offers 100. Three runs of each build took turns on a machine that ran nothing else. The quiet project's p99 was 63, 49 and 78 ms on 0.5.0, and 110, 118 and 79 with this window. It waits in the queue that the flood keeps behind the door, and that queue had grown from 8 ms to 40.
+
+Two rules were tried in the model, at ten times the capacity, with one door and eight lanes. Both apply only while a light project publishes and over twice the best rate is offered.
+
+| The flood's window | Quiet p50; p99, fsyncs of 2 ms | Flood stored a second | The same with fsyncs of 220 ms |
+|---|---|---|---|
+| As anyone's | 58; 94 ms | 1,959 | 496 |
+| As a retry's: half the slack, and no floor on top | 25; 76 | 1,952 | **178** |
+| 40 ms less slack (chosen) | 38; 76 | 1,958 | 625 |
+
+The first rule fails on slow disks, because the slack is what lets a window grow.
+
+On real processes the chosen rule gave 93 ms against 113, and the flood stored 285,000 events a second against 340,000. That is one pair of runs. Other tenants took the machine's cores in the other two pairs, which gave 207 against 378 ms, and 237 against 230. So the gain is likely, and the figure is still above that of 0.5.0.
