@@ -23,9 +23,8 @@ The backend calls `lantern_pulse()` every 3 s. While that is over 7 s old, heart
 |---|---|
 | The application hashes in `onEvent`, and throws | It works with any client. But PostgreSQL 15 and browsers share only SHA-2, which a browser gives later, and not at all on a plain `http://` page. `useBoard`'s `apply` cannot wait |
 | A sum over bytes, in SQL | A row for each byte of the board, at each edit |
-| **`md5(cards::text)`, and the client spells `jsonb` as PostgreSQL does** | Chosen. The backend adds one expression, and the page one option |
-
-The page cannot spell a number that JavaScript has changed, such as `1.50`. If a snapshot's mismatch were always a failed load, such a board would never be `live`. A torn snapshot does not repeat, so the same checksum is accepted the second time. Events are always checked, so that board reloads at each edit.
+| `md5(cards::text)`, and the client spells `jsonb` as PostgreSQL does | Chosen first, and [wrong](bugs/cached-torn-snapshot.md): a page cannot spell `1.50` |
+| **MD5 of a canonical form, which an SQL function and the client both write** | Chosen. The schema gains one function, and the page one option |
 
 An event with no checksum fails if the snapshot had one. Code that forgets the checksum is the code most likely to misdescribe its change.
 

@@ -7,7 +7,7 @@ This is a black-box test of what is new since 0.5.0, by a tester who wrote none 
 | What happened | Control | Since |
 |---|---|---|
 | **A home with a small heap stopped, with no fault.** At 100 kB/s and 96 MiB, 1,254 of 2,502 publishes got 503. At 2 MB/s and 200 MiB, 1,751 of 2,001 did | 0.5.0 at 96 MiB refused none. Nor did this release at 256 MiB | [Fixed](bugs/small-heap-never-checkpoints.md), and tried again at 64 to 128 MiB |
-| **A page was `live` and wrong despite the checksum.** A snapshot that was read in two statements, and cached for 5 s, was believed on its second load. The page stayed wrong for all 30 s | None was run | Open, as `cached-torn-snapshot` |
+| **A page was `live` and wrong despite the checksum.** A snapshot that was read in two statements, and cached for 5 s, was believed on its second load. The page stayed wrong for all 30 s | None was run | [Fixed](bugs/cached-torn-snapshot.md) |
 | **A seal missed a rollback across two new epochs.** All 24 lost cursors were still accepted | Across one new epoch, none was | Two and three are now witnessed. Four are not, as the manual says |
 | **`lantern form` formed a region that had lost every disk, with no `--accept-loss`.** The region that held its events was cut off from it, though the command could reach both | With the link up, the order was refused | Fixed, and tried again |
 | **A refused `lantern upgrade finish` ended the way back, and did not say so.** A replica was killed a few seconds before the order. The command said that the level had not risen. The others then refused that replica on 0.5.0. Its last notice had probably still counted | With 6 s between the kill and the command, the replica went back | Reported, and not tried again |

@@ -89,7 +89,7 @@ test('two pages of the example follow moves, a freeze, a lost network, a restore
   await postgres.pool.query(`with board as (
       update boards set seq = seq + 1, cards = cards || '{"Ship": "done"}' returning *)
     insert into outbox select topic, seq,
-      json_build_object('card', 'Ship', 'column', 'todo', 'checksum', md5(cards::text)) from board`);
+      json_build_object('card', 'Ship', 'column', 'todo', 'checksum', board_checksum(cards)) from board`);
   await card(two, 'done', 'Ship').waitFor();
 
   const pulse = `select from public_lantern.lantern_generations

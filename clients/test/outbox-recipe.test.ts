@@ -4,6 +4,7 @@
 import { deepEqual, equal, match, notDeepEqual, rejects } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { checksum } from '../typescript/src/checksum.ts';
+import { range } from '../typescript/test/fakes.ts';
 import { answers, end, freePort, until } from './cluster.ts';
 import { type Page, Rig } from './outbox-rig.ts';
 
@@ -16,7 +17,8 @@ const withoutChecksum = (topic: string) => rig.fetchBoard(topic);
 before(async () => {
   rig = await Rig.start();
   await query(`drop table boards, outbox; drop function board_deleted, board_changed;
-    ${rig.cluster.example('outbox.md', 'tables.sql')}`);
+    ${rig.cluster.example('outbox.md', 'tables.sql')}
+    ${rig.cluster.example('outbox.md', 'checksum.sql')}`);
 });
 after(() => rig.stop());
 
@@ -52,15 +54,29 @@ test('the tables that open the page are those that it prints with their triggers
   equal(block('outbox.sql').slice(0, block('tables.sql').length), block('tables.sql'));
 });
 
-test("a page's checksum is PostgreSQL's, for whatever JavaScript wrote", async () => {
-  const keys = ['b', 'aa', '', '10', '9', 'é', 'zz', '😀', '\uffee1', 'a"\\\n\u0001\u007f\u2028'];
-  const numbers = [0, -0, -1.5, 0.1 + 0.2, 2 ** 53, 1e21, -1.25e30, 1e-7, -3.5e-12, 5e-324];
-  const nested = Object.fromEntries(keys.map((key, i) => [key, [keys[i], { [key]: null }, []]]));
-  for (const board of [{}, [], null, true, 'text', numbers, nested, { gone: undefined, a: 1 }]) {
-    const { rows } = await query('select md5($1::jsonb::text)', [JSON.stringify(board)]);
-    equal(checksum(board), rows[0].md5, JSON.stringify(board));
-  }
-});
+const NUMBERS = `[0, -0, -0.0, 1.50, 100e-2, 0.30000000000000004, 9007199254740993, 1e21, 1e23,
+  -1.25e30, 1e-7, 0.1234567890123456789012345, 5e-324, 2.48e-324, 2.47e-324, -1e-400,
+  1.7976931348623158e308, 1.7976931348623159e308, -1e400]`;
+
+for (const [encoding, ...moreKeys] of [['UTF8', '😀', '\uffee1', '\u2028'], ['LATIN1']]) {
+  test(`a page's checksum is that of a ${encoding} database, however the board is spelt`, async (t) => {
+    await query(`create database "${encoding}" encoding ${encoding} locale 'C' template template0`);
+    const db = rig.postgres.connect(rig.postgres.url.replace(/postgres$/, `${encoding}`));
+    t.after(() => db.end());
+    await db.query(rig.cluster.example('outbox.md', 'checksum.sql'));
+    const keys = ['b', 'aa', '', '10', '9', 'é', 'ÿ', 'zz', 'a"\\\n\u0001\u007f', ...moreKeys];
+    const nested = Object.fromEntries(keys.map((key) => [key, [key, { [key]: null }, []]]));
+    const alike = ['{}', '[]', '[[], 1]', '[[1]]', '[1, []]', '{"": 1}', '[1]', '["1"]', '"array"'];
+    const boards = [...alike, 'null', 'true', NUMBERS, JSON.stringify([nested, range(300)])];
+    const seen = new Set();
+    for (const board of boards) {
+      const { rows } = await db.query('select board_checksum($1)', [board]);
+      equal(checksum(JSON.parse(board)), rows[0].board_checksum, board);
+      seen.add(rows[0].board_checksum);
+    }
+    equal(seen.size, boards.length);
+  });
+}
 
 test('an event that misdescribes its change leaves only a page with no checksum wrong', async (t) => {
   const { topic } = await startEdited(t);
@@ -70,7 +86,7 @@ test('an event that misdescribes its change leaves only a page with no checksum 
   ];
   const { loads } = checked;
   for (const card of ['é', 'a "b"', '😀'])
-    await rig.docs.moveCard(rig.postgres.pool, topic, card, 'x');
+    await rig.recipe.moveCard(rig.postgres.pool, topic, card, 'x');
   await rig.agree([checked, unchecked]);
   equal(checked.loads, loads, 'right events cost no load');
 
@@ -78,7 +94,7 @@ test('an event that misdescribes its change leaves only a page with no checksum 
     `with board as (
        update boards set seq = seq + 1, cards = cards || '{"a": "done"}' where topic = $1 returning *)
      insert into outbox select topic, seq,
-       json_build_object('card', 'a', 'column', 'doing', 'checksum', md5(cards::text)) from board`,
+       json_build_object('card', 'a', 'column', 'doing', 'checksum', board_checksum(cards)) from board`,
     [topic],
   );
   await rig.agree([checked]);
@@ -86,26 +102,25 @@ test('an event that misdescribes its change leaves only a page with no checksum 
   await assertLiveAndWrong(unchecked);
 });
 
-test('a snapshot that was read in two statements is loaded again', async (t) => {
+test('a page is not live on a cached snapshot that was read in two statements', async (t) => {
   const { topic } = await startEdited(t);
-  let isTorn = true;
-  await open(t, topic, async () => {
-    const { board } = await withChecksum(topic);
-    if (isTorn) await rig.edit(topic);
-    isTorn = false;
-    return { ...(await withChecksum(topic)), board };
-  });
+  const { board } = await withChecksum(topic);
+  await rig.edit(topic);
+  const torn = { ...(await withChecksum(topic)), board };
+  const cache = [torn, torn, torn];
+  const page = await open(t, topic, async () => cache.pop() ?? withChecksum(topic));
+  equal(page.lives, 1);
 });
 
-test('a board whose checksum a page cannot compute is right, and loads at each edit', async (t) => {
+test('a board that holds 1.50 is live, and follows its edits with no load', async (t) => {
   const { topic } = await startEdited(t);
   await query(`update boards set cards = '{"price": 1.50}' where topic = $1`, [topic]);
   await rig.drained(topic);
   const page = await open(t, topic, withChecksum);
   const { loads } = page;
-  await rig.edit(topic);
-  await until('it reloads', () => page.loads > loads);
+  await rig.recipe.moveCard(rig.postgres.pool, topic, 'a', 'done');
   await rig.agree([page]);
+  equal(page.loads, loads);
 });
 
 test('a page whose board has moved to another home is not live, and learns the new topic', async (t) => {

@@ -42,21 +42,15 @@ export function soon(what: string, holds: () => unknown, limitMs = 15_000): Prom
 
 /** A real PostgreSQL and a real cluster, with the docs' tables and code between them. */
 export class Rig {
-  /** The recipe less its checksum, by which a page would mend the relay's mistakes and hide them. */
-  readonly docs: Examples;
   #edits = 0;
 
   private constructor(
     readonly cluster: Cluster,
     readonly postgres: Postgres,
     readonly recipe: Examples,
-  ) {
-    const fetchBoard = async (db: object, topic: string) => ({
-      ...(await recipe.fetchBoard(db, topic)),
-      checksum: undefined,
-    });
-    this.docs = { ...recipe, fetchBoard };
-  }
+    /** The recipe less its checksum, by which a page would mend the relay's mistakes and hide them. */
+    readonly docs: Examples,
+  ) {}
 
   static async start(): Promise<Rig> {
     const [cluster, postgres] = await Promise.all([
@@ -65,13 +59,23 @@ export class Rig {
     ]);
     await cluster.control('delay', 'lisbon', 'sydney', '20');
     await postgres.pool.query(cluster.example('outbox.md', 'outbox.sql'));
-    const file = join(cluster.folder, 'docs.mjs');
-    writeFileSync(
-      file,
-      cluster.example('outbox.md', 'outbox.mjs') + cluster.example('client.md', 'follow.mjs'),
-    );
+    const recipe =
+      cluster.example('outbox.md', 'outbox.mjs') + cluster.example('client.md', 'follow.mjs');
+    const unchecked = recipe
+      .replaceAll('board_checksum(cards)', 'null::text')
+      .replace('checksum, generation };', 'generation };');
+    const load = (name: string, source: string) => {
+      const file = join(cluster.folder, name);
+      writeFileSync(file, source);
+      return import(pathToFileURL(file).href);
+    };
     writeFileSync(join(cluster.folder, 'token'), `${cluster.token(3_600)}\r\n`);
-    return new Rig(cluster, postgres, await import(pathToFileURL(file).href));
+    return new Rig(
+      cluster,
+      postgres,
+      await load('recipe.mjs', recipe),
+      await load('docs.mjs', unchecked),
+    );
   }
 
   async stop(): Promise<void> {

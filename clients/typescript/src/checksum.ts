@@ -1,27 +1,20 @@
 import { md5 } from './md5.ts';
 
-/** What PostgreSQL's `md5(board::text)` gives for a `jsonb` column with this value. */
-export const checksum = (board: unknown): string => md5(asJsonb(board));
+/** What the manual's SQL function `board_checksum` gives for this board. */
+export const checksum = (board: unknown): string => md5(spell(board, 0, ''));
 
 /** Compares what a page shows with the checksums that its backend sends. */
 export class Checksums {
   readonly #shown: (() => unknown) | undefined;
   #isOn = false;
-  #lastMiss: unknown;
 
   constructor(shown: (() => unknown) | undefined) {
     this.#shown = shown;
   }
 
-  /**
-   * A snapshot that was read while the board changed fails once. If the same checksum fails again,
-   * the page spells that board differently, as it does `1.50`, and another load would not help.
-   */
   acceptsSnapshot(expected: unknown): boolean {
     this.#isOn = expected !== undefined;
-    if (expected === this.#lastMiss || this.#matches(expected)) return true;
-    this.#lastMiss = expected;
-    return false;
+    return this.#matches(expected);
   }
 
   /** Code that forgets the checksum may forget more, so an event with none fails. */
@@ -35,28 +28,32 @@ export class Checksums {
   }
 }
 
-function asJsonb(value: unknown): string {
-  if (typeof value === 'number') return inFull(JSON.stringify(value));
-  if (typeof value !== 'object' || value === null) return JSON.stringify(value) ?? 'null';
-  if (Array.isArray(value)) return `[${value.map(asJsonb).join(', ')}]`;
+/** A line for each value: its depth, its key and itself. No line depends on how JSON spelt it. */
+function spell(value: unknown, depth: number, key: string): string {
+  const line = (text: string) => `${depth} ${JSON.stringify(key)} ${text}\n`;
+  if (typeof value === 'number' || typeof value === 'bigint') return line(bitsOf(Number(value)));
+  if (typeof value !== 'object' || value === null) return line(JSON.stringify(value) ?? 'null');
+  if (Array.isArray(value)) {
+    return line('array') + Array.from(value, (item) => spell(item, depth + 1, '')).join('');
+  }
   const members = Object.entries(value)
     .filter(([, member]) => member !== undefined)
-    .map(([key, member]) => ({ order: utf8(key), text: `${asJsonb(key)}: ${asJsonb(member)}` }))
-    .sort(({ order: a }, { order: b }) => a.length - b.length || (a < b ? -1 : 1));
-  return `{${members.map(({ text }) => text).join(', ')}}`;
+    .map(([key, member]) => ({ order: utf8(key), lines: spell(member, depth + 1, key) }))
+    .sort((a, b) => (a.order < b.order ? -1 : 1));
+  return line('object') + members.map(({ lines }) => lines).join('');
 }
 
-/** One character for each byte. `jsonb` sorts keys by their length in bytes, and then by those. */
+/** One character for each byte, since keys are sorted by their UTF-8. */
 const utf8 = (key: string) =>
   /^[ -~]*$/.test(key)
     ? key
     : Array.from(new TextEncoder().encode(key), (byte) => String.fromCharCode(byte)).join('');
 
-/** `jsonb` writes no exponent. */
-function inFull(number: string): string {
-  return number.replace(/(\d)\.?(\d*)e([+-]\d+)/, (_, first, rest, exponent) =>
-    exponent < 0
-      ? `0.${'0'.repeat(-exponent - 1)}${first}${rest}`
-      : first + rest.padEnd(Number(exponent), '0'),
-  );
+const double = new DataView(new ArrayBuffer(8));
+
+/** A backend's `JSON.stringify` turns -0 into 0 and infinity into null, so those count the same. */
+function bitsOf(number: number): string {
+  if (!Number.isFinite(number)) return 'null';
+  double.setFloat64(0, number || 0);
+  return double.getBigUint64(0).toString(16).padStart(16, '0');
 }

@@ -86,18 +86,19 @@ test('a handler that awaits is checked once it has finished', async (t) => {
   equal(page.state, 'catching_up');
 });
 
-test('a snapshot that fails its checksum is loaded again, but not for ever', async (t) => {
-  const { page, socket, pass, load } = await open(t, { checksum: checksum([1]) });
+test('a snapshot that fails its checksum is loaded again, until one matches', async (t) => {
+  const snapshot = { checksum: checksum([1]) };
+  const { page, socket, pass, load } = await open(t, snapshot);
   equal(page.state, 'catching_up');
   match(page.loadErrors.join(), /does not match its checksum/);
   await pass(500);
   deepEqual(socket.requests(), [subscribe()]);
+  snapshot.checksum = checksum([]);
   await load();
   equal(page.state, 'live');
 });
 
-const todo = 'known bug cached-torn-snapshot';
-test('a torn snapshot that a cache serves twice is not believed', { todo }, async (t) => {
+test('a torn snapshot that a cache serves twice is not believed', async (t) => {
   const { page, pass, load } = await open(t, { checksum: checksum(['an edit that it lacks']) });
   await pass(500);
   await load();
