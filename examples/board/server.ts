@@ -20,7 +20,7 @@ const app = buildSync({
 
 async function snapshot() {
   const { rows } = await db.query(
-    `select cards as board, seq, md5(cards::text) as checksum,
+    `select cards as board, seq, board_checksum(cards) as checksum,
        lantern_generation($1, pg_typeof(boards)) as generation
      from (select) one left join boards on topic = $1`,
     [TOPIC],
@@ -34,7 +34,7 @@ async function move(card: string | null, column: string | null) {
     `with board as (
        update boards set seq = seq + 1, cards = cards || jsonb_build_object($2::text, $3::text)
        where topic = $1 and cards ? $2 and $3 in ('todo', 'doing', 'done')
-       returning seq, md5(cards::text) as checksum)
+       returning seq, board_checksum(cards) as checksum)
      insert into outbox
      select $1, seq, json_build_object('card', $2, 'column', $3, 'checksum', checksum) from board`,
     [TOPIC, card, column],
