@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Levels;
@@ -36,6 +37,9 @@ public abstract class Program {
 
   /** When the turn that is under way will end. */
   long busyUntilNanos;
+
+  /** More of the client port's cores. Each is given the time in every turn. */
+  final List<LongConsumer> beforeDelivery = new ArrayList<>();
 
   private final List<Runnable> unread = new ArrayList<>();
   private Delivery delivery;
@@ -183,6 +187,7 @@ public abstract class Program {
     long busyNanos = host.turnNanos.getAsLong();
     busyUntilNanos = world.time.nowNanos() + busyNanos;
     long waitNanos = work(nowNanos) - nowNanos;
+    beforeDelivery.forEach(core -> core.accept(nowNanos));
     if (delivery != null && delivery.work(nowNanos)) waitNanos = 0;
     planTurn(world.time.nowNanos() + Math.max(waitNanos, 0) + TURN_NANOS);
     turned();

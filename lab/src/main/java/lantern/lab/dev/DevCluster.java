@@ -134,9 +134,7 @@ public final class DevCluster implements AutoCloseable {
 
   /** A token that allows everything for a week, if auth is on. */
   public Optional<String> token() {
-    var all = List.of("*");
-    var grant =
-        new Grant(all, all, all, true, Instant.now().plus(Duration.ofDays(7)).toEpochMilli());
+    var grant = Grant.everythingUntil(Instant.now().plus(Duration.ofDays(7)).toEpochMilli());
     return config().auth().flatMap(Mint::of).map(mint -> mint.token(grant));
   }
 

@@ -3,6 +3,7 @@ package lantern.base.access;
 import java.util.List;
 import java.util.Optional;
 import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a token's holder may do, and until when. A pattern is a topic, {@code *}, or a prefix such
@@ -10,16 +11,23 @@ import lantern.base.topic.Topic;
  *
  * @param reset topics on which a reset may skip numbers and a publish may name a writer, if {@code
  *     publish} covers them too
+ * @param presence topics whose rosters it may join
+ * @param info the JSON that rosters show beside its user
  * @param expiresAtEpochMillis {@link Long#MAX_VALUE} for never
  */
 public record Grant(
     List<String> subscribe,
     List<String> publish,
     List<String> reset,
+    List<String> presence,
+    @Nullable String info,
     boolean isAdmin,
-    long expiresAtEpochMillis) {
-  public static final Grant EVERYTHING =
-      new Grant(List.of("*"), List.of("*"), List.of("*"), true, Long.MAX_VALUE);
+    boolean mayRevoke,
+    long expiresAtEpochMillis,
+    TokenId id) {
+  public static final int MAX_INFO_BYTES = 128;
+
+  public static final Grant EVERYTHING = everythingUntil(Long.MAX_VALUE);
 
   public static final Grant NOTHING = new Grant(List.of(), List.of(), false, 0);
 
@@ -33,12 +41,37 @@ public record Grant(
     subscribe = List.copyOf(subscribe);
     publish = List.copyOf(publish);
     reset = List.copyOf(reset);
+    presence = List.copyOf(presence);
+  }
+
+  /** A grant that may neither join nor revoke. */
+  public Grant(
+      List<String> subscribe,
+      List<String> publish,
+      List<String> reset,
+      boolean isAdmin,
+      long expiresAtEpochMillis) {
+    this(
+        subscribe,
+        publish,
+        reset,
+        List.of(),
+        null,
+        isAdmin,
+        false,
+        expiresAtEpochMillis,
+        TokenId.NONE);
   }
 
   /** A grant that may skip no numbers. */
   public Grant(
       List<String> subscribe, List<String> publish, boolean isAdmin, long expiresAtEpochMillis) {
     this(subscribe, publish, List.of(), isAdmin, expiresAtEpochMillis);
+  }
+
+  public static Grant everythingUntil(long epochMillis) {
+    var all = List.of("*");
+    return new Grant(all, all, all, all, null, true, true, epochMillis, TokenId.NONE);
   }
 
   /** Some topic matches it. Anything else in a token is harmless, and grants nothing. */
@@ -50,7 +83,7 @@ public record Grant(
   /** The project that all its patterns are in, if there is one. */
   public Optional<String> project() {
     String common = null;
-    for (List<String> patterns : List.of(subscribe, publish)) {
+    for (List<String> patterns : List.of(subscribe, publish, presence)) {
       for (String pattern : patterns) {
         int end = pattern.indexOf('/', pattern.indexOf('/') + 1);
         String project = end < 0 ? pattern : pattern.substring(0, end);
@@ -64,17 +97,22 @@ public record Grant(
 
   /** All that a subscriber has to keep. */
   public Grant toSubscribeOnly() {
-    return new Grant(subscribe, List.of(), false, expiresAtEpochMillis);
+    return new Grant(
+        subscribe, List.of(), List.of(), presence, info, false, false, expiresAtEpochMillis, id);
   }
 
   /** The most heap that it takes beyond a usual one. Whoever keeps it must count this. */
   public int extraBytes() {
-    return Math.max(0, heapBytes() - USUAL_BYTES);
+    return Math.max(0, patternBytes() - USUAL_BYTES);
   }
 
-  /** The most heap that its patterns take. */
+  /** The most heap that a connection takes by keeping it. */
   public int heapBytes() {
-    return heapBytes(subscribe) + heapBytes(publish) + heapBytes(reset);
+    return patternBytes() + (info == null ? 0 : heapBytes(List.of(info))) + id.heapBytes();
+  }
+
+  private int patternBytes() {
+    return heapBytes(subscribe) + heapBytes(publish) + heapBytes(reset) + heapBytes(presence);
   }
 
   private static int heapBytes(List<String> patterns) {
@@ -91,6 +129,10 @@ public record Grant(
 
   public boolean mayPublish(Topic topic) {
     return covers(publish, topic.name());
+  }
+
+  public boolean mayJoin(Topic topic) {
+    return covers(presence, topic.name());
   }
 
   public boolean maySkipNumbers(Topic topic) {

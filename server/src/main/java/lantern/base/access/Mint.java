@@ -12,6 +12,7 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import java.security.interfaces.ECPrivateKey;
 import java.security.interfaces.RSAPrivateKey;
+import java.util.Map;
 import java.util.Optional;
 import lantern.base.config.Config;
 import lantern.base.config.Config.KeyFile;
@@ -55,8 +56,15 @@ public final class Mint {
   }
 
   public String token(Grant grant) {
+    return token(grant, Map.of());
+  }
+
+  /** With more claims, such as {@code sub}. A grant holds only digests of those. */
+  public String token(Grant grant, Map<String, Object> more) {
+    var claims = TokenClaims.of(grant, parties);
+    claims.putAll(more);
     var header = new JWSHeader.Builder(algorithm).type(JOSEObjectType.JWT).build();
-    var token = new JWSObject(header, new Payload(TokenClaims.of(grant, parties)));
+    var token = new JWSObject(header, new Payload(claims));
     try {
       token.sign(signer);
     } catch (JOSEException e) {

@@ -2,12 +2,14 @@ package lantern.base.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.nimbusds.jose.util.JSONArrayUtils;
+import java.text.ParseException;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import lantern.base.access.RevocationKey.Claim;
 import lantern.base.access.Verdict.Accepted;
 import lantern.base.access.Verdict.Refused;
 import lantern.base.config.Config.Parties;
@@ -29,6 +31,9 @@ final class TokenClaims {
   /** A token that names this too is good both before and after {@code auth.audience} is set. */
   private static final String DEFAULT_AUDIENCE = "lantern";
 
+  private static final List<String> PATTERN_CLAIMS =
+      List.of("subscribe", "publish", "reset", "presence");
+
   private TokenClaims() {}
 
   static Map<String, Object> of(Grant grant, Parties parties) {
@@ -36,7 +41,10 @@ final class TokenClaims {
     if (!grant.subscribe().isEmpty()) rights.put("subscribe", grant.subscribe());
     if (!grant.publish().isEmpty()) rights.put("publish", grant.publish());
     if (!grant.reset().isEmpty()) rights.put("reset", grant.reset());
+    if (!grant.presence().isEmpty()) rights.put("presence", grant.presence());
+    if (grant.info() != null) rights.put("info", parsed(grant.info()));
     if (grant.isAdmin()) rights.put("admin", true);
+    if (grant.mayRevoke()) rights.put("revoke", true);
     var claims = new LinkedHashMap<String, Object>();
     claims.put(
         "exp", Math.min(Math.ceilDiv(grant.expiresAtEpochMillis(), 1000), YEAR_10000_SECONDS - 1));
@@ -81,17 +89,54 @@ final class TokenClaims {
     if (!(claims.get("lantern") instanceof Map<?, ?> rights)) {
       return new Refused("the token's lantern claim must be a JSON object, not text or a list");
     }
-    Optional<List<String>> subscribe = patterns(rights.get("subscribe"));
-    Optional<List<String>> publish = patterns(rights.get("publish"));
-    Optional<List<String>> reset = patterns(rights.get("reset"));
-    if (subscribe.isEmpty() || publish.isEmpty() || reset.isEmpty()) {
-      String part = subscribe.isEmpty() ? "subscribe" : publish.isEmpty() ? "publish" : "reset";
-      return new Refused("the token's lantern." + part + " must be a list of strings");
+    for (String part : PATTERN_CLAIMS) {
+      if (!isListOfStrings(rights.get(part))) {
+        return new Refused("the token's lantern." + part + " must be a list of strings");
+      }
     }
-    boolean admin = Boolean.TRUE.equals(rights.get("admin"));
-    return new Accepted(
-        new Grant(subscribe.get(), publish.get(), reset.get(), admin, millis(expiry)),
-        user(claims.get("sub"), signed));
+    String info = rights.get("info") instanceof Object value ? json(value) : null;
+    if (info != null && info.getBytes(UTF_8).length > Grant.MAX_INFO_BYTES) {
+      return new Refused("the token's lantern.info is over 128 bytes as JSON; shorten it");
+    }
+    var grant =
+        new Grant(
+            patterns(rights.get("subscribe")),
+            patterns(rights.get("publish")),
+            patterns(rights.get("reset")),
+            patterns(rights.get("presence")),
+            info,
+            Boolean.TRUE.equals(rights.get("admin")),
+            Boolean.TRUE.equals(rights.get("revoke")),
+            millis(expiry),
+            id(claims));
+    return new Accepted(grant, user(claims.get("sub"), signed));
+  }
+
+  /** An {@code iat} in milliseconds counts as none. Otherwise no revocation could reach it. */
+  private static TokenId id(Map<String, Object> claims) {
+    long issuedAt = claims.get("iat") instanceof Number at ? at.longValue() : 0;
+    return new TokenId(
+        key(Claim.SUB, claims.get("sub")),
+        key(Claim.JTI, claims.get("jti")),
+        issuedAt > 0 && issuedAt < YEAR_10000_SECONDS ? issuedAt : 0);
+  }
+
+  private static @Nullable RevocationKey key(Claim claim, @Nullable Object value) {
+    return value == null ? null : RevocationKey.of(claim, value.toString());
+  }
+
+  /** The library writes and reads only arrays and objects. */
+  private static String json(Object value) {
+    String array = JSONArrayUtils.toJSONString(List.of(value));
+    return array.substring(1, array.length() - 1);
+  }
+
+  private static Object parsed(String json) {
+    try {
+      return JSONArrayUtils.parse("[" + json + "]").getFirst();
+    } catch (ParseException e) {
+      throw new IllegalArgumentException("a grant's info is not JSON", e);
+    }
   }
 
   /** Some issuers make {@code sub} a number. */
@@ -114,16 +159,18 @@ final class TokenClaims {
     return aud instanceof List<?> several ? several.contains(audience) : audience.equals(aud);
   }
 
+  private static boolean isListOfStrings(@Nullable Object claim) {
+    return claim == null
+        || (claim instanceof List<?> list && list.stream().allMatch(String.class::isInstance));
+  }
+
   /** One that is longer than any topic matches none, and is not kept. */
-  private static Optional<List<String>> patterns(@Nullable Object claim) {
-    if (claim == null) return Optional.of(List.of());
-    return claim instanceof List<?> list && list.stream().allMatch(String.class::isInstance)
-        ? Optional.of(
-            list.stream()
-                .map(String.class::cast)
-                .filter(it -> it.length() <= Topic.MAX_BYTES)
-                .toList())
-        : Optional.empty();
+  private static List<String> patterns(@Nullable Object claim) {
+    if (!(claim instanceof List<?> list)) return List.of();
+    return list.stream()
+        .map(String.class::cast)
+        .filter(it -> it.length() <= Topic.MAX_BYTES)
+        .toList();
   }
 
   /** A NumericDate may have a fraction. The cast saturates, so a huge one cannot wrap around. */

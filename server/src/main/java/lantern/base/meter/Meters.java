@@ -12,9 +12,13 @@ public final class Meters {
       List<Usage> limits,
       List<Refusals.Refused> refused,
       Histogram.Snapshot acknowledgement,
-      Histogram.Snapshot delivery) {}
+      Histogram.Snapshot delivery,
+      RevocationMeters revocations,
+      PresenceMeters presence) {}
 
   public final Refusals refusals = new Refusals();
+  public final RevocationMeters revocations = new RevocationMeters();
+  public final PresenceMeters presence = new PresenceMeters();
 
   /** From reading a publish to its acknowledgement, for each event. */
   public final Histogram acknowledgement = new Histogram();
@@ -34,6 +38,8 @@ public final class Meters {
         limits.stream().map(Supplier::get).toList(),
         refusals.recent(nowNanos),
         acknowledgement.snapshot(),
-        delivery.snapshot());
+        delivery.snapshot(),
+        revocations,
+        presence);
   }
 }

@@ -1,0 +1,35 @@
+package lantern.base.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import lantern.base.topic.Sha256;
+
+/** Stands for a {@code sub} or a {@code jti} in revocations, so that neither is stored. */
+public record RevocationKey(Claim claim, long high, long low) {
+  /** The claim that it is a digest of. */
+  public enum Claim {
+    SUB,
+    JTI;
+
+    public static final List<Claim> BOTH = List.of(values());
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public static RevocationKey of(Claim claim, String value) {
+    var digest = Sha256.of(value.getBytes(UTF_8));
+    return new RevocationKey(claim, digest.getLong(), digest.getLong());
+  }
+
+  /** This text is stored, so it may never change. */
+  @Override
+  public String toString() {
+    return claim + "/" + HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+  }
+}

@@ -1,0 +1,41 @@
+package lantern.edge.port.protocol;
+
+import java.util.Optional;
+import lantern.base.access.Grant;
+import lantern.base.access.Verdict;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Freshness;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.revocation.RequestPasses;
+
+/** Refuses the HTTP requests of one thread whose tokens are revoked, or may be. */
+public record RevokedTokens(RequestPasses passes, Freshness freshness) {
+  /** Whether the request can be judged now. If not, {@code then} runs once it can. */
+  public boolean fetch(Grant grant, Runnable then) {
+    return passes.fetch(grant.id(), then);
+  }
+
+  public void checkReader(Grant grant, Region home) throws Refusal {
+    if (barToWriter(grant, home).isPresent()) throw notKnown(ErrorCode.NOT_READY, home);
+  }
+
+  public void checkWriter(Grant grant, Region home) throws Refusal {
+    if (barToWriter(grant, home).orElse(null) instanceof ErrorCode bar) throw notKnown(bar, home);
+  }
+
+  /** Present if that home's revocations are not known here. It refuses a token that is revoked. */
+  public Optional<ErrorCode> barToWriter(Grant grant, Region home) throws Refusal {
+    return switch (passes.rule(grant.id(), home)) {
+      case GOOD -> Optional.empty();
+      case UNKNOWN ->
+          Optional.of(
+              freshness.of(home).cutOff() ? ErrorCode.HOME_UNREACHABLE : ErrorCode.NOT_READY);
+      case REVOKED -> throw Refusal.unauthorized(Verdict.REVOKED);
+    };
+  }
+
+  private static Refusal notKnown(ErrorCode code, Region home) {
+    return new Refusal(
+        code, home + " is not yet heard here, so its revoked tokens are not known; retry");
+  }
+}

@@ -1,0 +1,70 @@
+package lantern.edge.port.publishing;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import lantern.base.access.Grant;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.PublishService;
+import lantern.base.cluster.Region;
+import lantern.base.meter.RevocationMeters;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.port.protocol.HttpReply;
+import lantern.edge.port.protocol.JsonWriter;
+import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.RevokedTokens;
+import lantern.edge.revocation.Revocation;
+
+/** One request to {@code POST /v1/revoke}. It is answered once every home has been tried. */
+final class RevokeCall {
+  private static final String STORED = "stored";
+
+  private final List<Region> homes;
+  private final RevocationMeters meters;
+  private final Consumer<HttpReply> caller;
+  private final Map<Region, String> results = new HashMap<>();
+
+  RevokeCall(List<Region> homes, RevocationMeters meters, Consumer<HttpReply> caller) {
+    this.homes = homes;
+    this.meters = meters;
+    this.caller = caller;
+  }
+
+  void start(Revocation revocation, Grant by, RevokedTokens revoked, PublishService publisher)
+      throws Refusal {
+    long askedAtNanos = System.nanoTime();
+    var bars = new HashMap<Region, ErrorCode>();
+    for (Region home : homes) revoked.barToWriter(by, home).ifPresent(bar -> bars.put(home, bar));
+    bars.forEach((home, bar) -> note(home, JsonWriter.wireName(bar)));
+    for (Region home : homes) {
+      if (bars.containsKey(home)) continue;
+      revocation.storeIn(
+          home,
+          publisher,
+          askedAtNanos,
+          failure ->
+              note(home, failure.map(RevokeCall::codeOf).map(JsonWriter::wireName).orElse(STORED)));
+    }
+  }
+
+  private void note(Region home, String result) {
+    results.put(home, result);
+    if (results.size() < homes.size()) return;
+    var json = new JsonWriter().open('{').name("homes").open('{');
+    for (Region each : homes) json.member(each.name(), results.getOrDefault(each, ""));
+    boolean isWhole = results.values().stream().allMatch(STORED::equals);
+    (isWhole ? meters.stored : meters.incomplete).increment();
+    int status = isWhole ? 200 : PublishReplies.FAILED_DEPENDENCY;
+    caller.accept(HttpReply.json(status, json.close('}').close('}')));
+  }
+
+  private static ErrorCode codeOf(Outcome failure) {
+    return switch (failure) {
+      case Outcome.Refused.HOME_UNREACHABLE -> ErrorCode.HOME_UNREACHABLE;
+      case Outcome.Refused.NOT_UPGRADED -> ErrorCode.NOT_READY;
+      case Outcome.Refused _ -> ErrorCode.OVERLOADED;
+      default -> ErrorCode.OUTCOME_UNKNOWN;
+    };
+  }
+}

@@ -1,0 +1,169 @@
+package lantern.edge.revocation;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import lantern.base.access.RevocationKey.Claim;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Freshness.Standing;
+import lantern.edge.delivery.Certainty;
+import lantern.edge.revocation.HeadFollowers.Followed;
+import lantern.edge.revocation.HeadFollowers.Stage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one home's notices, and makes up for those that it missed by looking up keys' heads.
+ *
+ * <p>A head is raised before its notice is sent, but may be in a lane that arrives later. So a head
+ * is followed until all the home's lanes are known to be past the moment when it was first read.
+ */
+final class HomeRevocations {
+  /** One key's head in this home. */
+  final class Lookup {
+    /** The key's passes have no answer for this home until it is open. */
+    private final boolean isAwaited;
+
+    private final KeyInUse user;
+    private final Followed head;
+    private long openedNanos;
+
+    private Lookup(KeyInUse user, boolean isAwaited) {
+      this.user = user;
+      this.isAwaited = isAwaited;
+      this.head = all.heads.of(Revocation.topicOf(region, user.key), (seq, _) -> take(seq));
+    }
+
+    boolean isWorthWaitingFor() {
+      return isAwaited && head.stage() == Stage.FETCHING;
+    }
+
+    boolean leavesUnknown(Region home) {
+      return isAwaited && head.stage() != Stage.OPEN && region.equals(home);
+    }
+
+    void close() {
+      head.close();
+      opened.remove(this);
+      user.lookups = user.lookups.stream().filter(it -> !it.equals(this)).toList();
+    }
+
+    Region home() {
+      return region;
+    }
+
+    private void take(long before) {
+      if (opened.add(this)) openedNanos = all.nowNanos();
+      all.raise(user, before);
+    }
+  }
+
+  /** The highest {@code before} that the home has stored for one claim. */
+  private final class Highest {
+    final Claim claim;
+    long before;
+
+    /** Revocations up to it may have been missed, and that has yet to be acted on. */
+    boolean isNews;
+
+    Highest(Claim claim) {
+      this.claim = claim;
+    }
+
+    void take(long head) {
+      before = head;
+      isNews |= hasGap;
+    }
+  }
+
+  private final Region region;
+  private final Revocations all;
+  private final List<Followed> followed = new ArrayList<>();
+  private final List<Highest> highest = Claim.BOTH.stream().map(Highest::new).toList();
+  private final SequencedSet<Lookup> opened = new LinkedHashSet<>();
+  private boolean isKnown;
+
+  /** Notices were missed, and their heads may still be on the way. */
+  private boolean hasGap = true;
+
+  private long gapNanos;
+
+  HomeRevocations(Region region, Revocations all) {
+    this.region = region;
+    this.all = all;
+    followed.add(all.heads.of(Revocation.noticesOf(region), (_, event) -> takeNotice(event)));
+    for (Highest one : highest) {
+      followed.add(
+          all.heads.of(Revocation.highestOf(region, one.claim), (head, _) -> one.take(head)));
+    }
+    followed.forEach(Followed::open);
+  }
+
+  /** Once true, it stays so: the home's reported lag covers any later trouble. */
+  boolean isKnown() {
+    return isKnown;
+  }
+
+  boolean isBeingFetched() {
+    return !isKnown && followed.stream().anyMatch(it -> it.stage() == Stage.FETCHING);
+  }
+
+  void lookUp(KeyInUse user, boolean isAwaited) {
+    for (Lookup earlier : user.lookups) {
+      if (!earlier.home().equals(region)) continue;
+      if (earlier.isAwaited || !isAwaited) return;
+      earlier.close();
+    }
+    var lookup = new Lookup(user, isAwaited);
+    user.lookups = Stream.concat(user.lookups.stream(), Stream.of(lookup)).toList();
+    all.meters.lookups.increment();
+    lookup.head.open();
+  }
+
+  /** Call it after the heads have taken their news. */
+  void actOnGaps() {
+    if (!isKnown && followed.stream().anyMatch(it -> it.stage() != Stage.OPEN)) return;
+    for (Highest one : highest) {
+      if (!one.isNews) continue;
+      one.isNews = false;
+      all.recent.mayLack(one.claim, one.before);
+      for (KeyInUse user : all.keysInUse()) {
+        if (user.key.claim() == one.claim && user.coveredFrom < one.before) lookUp(user, !isKnown);
+      }
+    }
+    isKnown = true;
+  }
+
+  /**
+   * @param standing read before the heads last took their news
+   */
+  void settle(Standing standing) {
+    if (!isKnown || (hasGap && !Certainty.covers(standing, gapNanos))) return;
+    hasGap = false;
+    while (!opened.isEmpty() && Certainty.covers(standing, opened.getFirst().openedNanos)) {
+      opened.getFirst().close();
+    }
+  }
+
+  /** The home has left the cluster. */
+  void close() {
+    followed.forEach(Followed::close);
+    for (KeyInUse user : all.keysInUse()) {
+      for (Lookup lookup : user.lookups) if (lookup.home().equals(region)) lookup.close();
+    }
+  }
+
+  private void takeNotice(byte @Nullable [] event) {
+    Optional.ofNullable(event)
+        .flatMap(Revocation::inNotice)
+        .ifPresentOrElse(all::take, this::noteGap);
+  }
+
+  private void noteGap() {
+    hasGap = true;
+    gapNanos = all.nowNanos();
+    highest.forEach(one -> one.isNews = true);
+  }
+}

@@ -1,0 +1,50 @@
+package lantern.edge.revocation;
+
+import java.util.List;
+import lantern.base.access.TokenId;
+import lantern.base.cluster.Region;
+
+/** One client's use of a token, for as long as a revocation must reach it. */
+public abstract class Pass {
+  final TokenId id;
+  List<KeyInUse> keys = List.of();
+  long openedNanos;
+  boolean isOpen;
+
+  private final Revocations revocations;
+
+  Pass(Revocations revocations, TokenId id) {
+    this.revocations = revocations;
+    this.id = id;
+  }
+
+  /** Nothing more is worth waiting for. Called once, unless it is closed first. */
+  abstract void judged();
+
+  abstract void revoked();
+
+  /** Closing it twice is harmless. */
+  public final void close() {
+    revocations.close(this);
+  }
+
+  final boolean isRevoked() {
+    for (KeyInUse one : keys) if (id.time(one.key.claim()) < one.before) return true;
+    return false;
+  }
+
+  /** Whether {@link #isRevoked} takes account of that home's revocations. */
+  final boolean knows(Region home) {
+    for (KeyInUse one : keys) {
+      for (var lookup : one.lookups) if (lookup.leavesUnknown(home)) return false;
+    }
+    return !id.isRevocable() || revocations.knows(home);
+  }
+
+  final boolean awaitsLookup() {
+    for (KeyInUse one : keys) {
+      for (var lookup : one.lookups) if (lookup.isWorthWaitingFor()) return true;
+    }
+    return false;
+  }
+}

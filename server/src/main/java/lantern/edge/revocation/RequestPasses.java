@@ -1,0 +1,76 @@
+package lantern.edge.revocation;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import lantern.base.access.TokenId;
+import lantern.base.cluster.Region;
+
+/** Judges the tokens of HTTP requests. A backend sends the same one each time, so some are kept. */
+public final class RequestPasses {
+  private static final int KEPT = 1024;
+
+  /** What a token may do in one home. */
+  public enum Ruling {
+    GOOD,
+    REVOKED,
+    /** The home's revocations cannot be known here yet. */
+    UNKNOWN
+  }
+
+  private final class Kept extends Pass {
+    /** In order of arrival. */
+    final List<Runnable> requests = new ArrayList<>(0);
+
+    boolean isJudged;
+
+    Kept(TokenId id) {
+      super(revocations, id);
+    }
+
+    @Override
+    void judged() {
+      isJudged = true;
+      requests.forEach(Runnable::run);
+      requests.clear();
+    }
+
+    @Override
+    void revoked() {}
+  }
+
+  private final Revocations revocations;
+  private final SequencedMap<TokenId, Kept> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
+
+  public RequestPasses(Revocations revocations) {
+    this.revocations = revocations;
+  }
+
+  /** Whether {@link #rule} is worth asking now. If not, {@code then} runs once it is. */
+  public boolean fetch(TokenId id, Runnable then) {
+    if (!id.isRevocable()) return true;
+    Kept pass = passOf(id);
+    if (!pass.isJudged) pass.requests.add(then);
+    return pass.isJudged;
+  }
+
+  public Ruling rule(TokenId id, Region home) {
+    if (!id.isRevocable()) return Ruling.GOOD;
+    Kept pass = passOf(id);
+    if (!pass.isRevoked()) return pass.knows(home) ? Ruling.GOOD : Ruling.UNKNOWN;
+    revocations.meters.refused.increment();
+    return Ruling.REVOKED;
+  }
+
+  private Kept passOf(TokenId id) {
+    if (leastRecentFirst.get(id) instanceof Kept known) return known;
+    while (leastRecentFirst.size() >= KEPT && leastRecentFirst.firstEntry().getValue().isJudged) {
+      leastRecentFirst.pollFirstEntry().getValue().close();
+    }
+    var pass = new Kept(id);
+    leastRecentFirst.put(id, pass);
+    revocations.open(pass);
+    return pass;
+  }
+}

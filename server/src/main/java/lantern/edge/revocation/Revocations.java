@@ -1,0 +1,211 @@
+package lantern.edge.revocation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
+import lantern.base.access.RevocationKey;
+import lantern.base.access.RevocationKey.Claim;
+import lantern.base.access.TokenId;
+import lantern.base.cluster.Region;
+import lantern.base.meter.RevocationMeters;
+import lantern.base.topic.Freshness;
+import lantern.base.topic.Topics;
+import lantern.edge.delivery.Delivery;
+import lantern.edge.delivery.Session;
+
+/**
+ * Holds the tokens of one thread's clients against every home's revocations. A token that any home
+ * has revoked is void in all, so a home that was rebuilt on empty disks revives none.
+ */
+public final class Revocations {
+  /** After this, a client gets {@code not_ready} for the homes that are still unknown. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(2500);
+
+  final HeadFollowers heads;
+  final RecentRevocations recent;
+  final RevocationMeters meters;
+
+  private final Supplier<List<Region>> regions;
+  private final Freshness freshness;
+  private final Map<Region, HomeRevocations> homes = new LinkedHashMap<>();
+  private final Map<RevocationKey, KeyInUse> inUse = new Object2ObjectLinkedOpenHashMap<>();
+  private final SequencedSet<Pass> waiting = new LinkedHashSet<>();
+  private final Queue<Pass> voided = new ArrayDeque<>();
+
+  /**
+   * It has known two homes, or all but those that were cut off. One home alone may be a rebuilt
+   * one, which has forgotten.
+   */
+  private boolean hasSecondOpinion;
+
+  private boolean isStarting = true;
+  private long nowNanos;
+  private long tickedNanos;
+
+  /**
+   * @param recentBytes for the table of recent revocations
+   * @param wake asks, from any thread, for a call to {@link #work} soon
+   */
+  public Revocations(
+      Supplier<List<Region>> regions,
+      Topics topics,
+      Freshness freshness,
+      long recentBytes,
+      RevocationMeters meters,
+      Runnable wake,
+      long nowNanos) {
+    this.regions = regions;
+    this.freshness = freshness;
+    this.heads = new HeadFollowers(topics, wake);
+    this.recent = new RecentRevocations(recentBytes);
+    this.meters = meters;
+    this.nowNanos = nowNanos;
+  }
+
+  /**
+   * Lets a session use only the homes that are known not to have revoked a token.
+   *
+   * @param onRevoked must end the session. It may run before this returns
+   */
+  public Pass guard(TokenId id, Session session, Runnable onRevoked) {
+    session.awaitClearance();
+    var pass =
+        new Pass(this, id) {
+          @Override
+          void judged() {
+            session.clear(this::knows);
+          }
+
+          @Override
+          void revoked() {
+            close();
+            meters.refused.increment();
+            onRevoked.run();
+          }
+        };
+    open(pass);
+    return pass;
+  }
+
+  /** Call it before delivering, and at least once in each {@link Delivery#TICK}. */
+  public void work(long nowNanos) {
+    this.nowNanos = nowNanos;
+    // A process that is shown no token with a sub or a jti follows nothing.
+    if (homes.isEmpty()) return;
+    if (nowNanos - tickedNanos >= Delivery.TICK.toNanos() / 2) tick();
+    else takeNews();
+    while (!waiting.isEmpty() && !mustWait(waiting.getFirst())) waiting.removeFirst().judged();
+  }
+
+  long nowNanos() {
+    return nowNanos;
+  }
+
+  Collection<KeyInUse> keysInUse() {
+    return inUse.values();
+  }
+
+  boolean knows(Region home) {
+    return hasSecondOpinion && homes.get(home) instanceof HomeRevocations it && it.isKnown();
+  }
+
+  void take(Revocation notice) {
+    recent.add(notice);
+    if (inUse.get(notice.key()) instanceof KeyInUse user) raise(user, notice.before());
+  }
+
+  void raise(KeyInUse user, long before) {
+    voided.addAll(user.raise(before));
+  }
+
+  void open(Pass pass) {
+    if (homes.isEmpty() && pass.id.isRevocable()) tick();
+    var keys = new ArrayList<KeyInUse>(2);
+    for (Claim claim : Claim.BOTH) {
+      if (pass.id.key(claim) instanceof RevocationKey key) keys.add(use(key, pass.id.time(claim)));
+    }
+    for (KeyInUse user : keys) user.add(pass);
+    pass.keys = List.copyOf(keys);
+    pass.openedNanos = nowNanos;
+    pass.isOpen = true;
+    if (pass.isRevoked()) pass.revoked();
+    if (!pass.isOpen) return;
+    if (mustWait(pass)) waiting.add(pass);
+    else pass.judged();
+  }
+
+  void close(Pass pass) {
+    if (!pass.isOpen) return;
+    pass.isOpen = false;
+    waiting.remove(pass);
+    for (KeyInUse user : pass.keys) {
+      if (user.remove(pass)) continue;
+      inUse.remove(user.key);
+      user.lookups.forEach(HomeRevocations.Lookup::close);
+    }
+  }
+
+  private KeyInUse use(RevocationKey key, long time) {
+    var user = inUse.computeIfAbsent(key, KeyInUse::new);
+    user.before = Math.max(user.before, recent.before(key));
+    if (time >= user.coveredFrom) return user;
+    if (recent.isCompleteFor(key.claim(), time)) {
+      user.coveredFrom = time;
+    } else {
+      user.coveredFrom = 0;
+      for (var home : homes.values()) if (home.isKnown()) home.lookUp(user, true);
+    }
+    return user;
+  }
+
+  private boolean mustWait(Pass pass) {
+    return pass.id.isRevocable()
+        && !pass.isRevoked()
+        && (isStarting || pass.awaitsLookup())
+        && nowNanos - pass.openedNanos < PATIENCE_NANOS;
+  }
+
+  private void takeNews() {
+    heads.takeNews();
+    for (var home : homes.values()) home.actOnGaps();
+    if (isStarting) {
+      hasSecondOpinion |=
+          homes.values().stream().filter(HomeRevocations::isKnown).count() > 1
+              || homes.entrySet().stream()
+                  .allMatch(it -> it.getValue().isKnown() || freshness.of(it.getKey()).cutOff());
+      isStarting =
+          !hasSecondOpinion || homes.values().stream().anyMatch(HomeRevocations::isBeingFetched);
+    }
+    for (Pass pass; (pass = voided.poll()) != null; ) if (pass.isOpen) pass.revoked();
+  }
+
+  private void tick() {
+    tickedNanos = nowNanos;
+    List<Region> listed = regions.get();
+    for (Region home : listed) homes.computeIfAbsent(home, _ -> new HomeRevocations(home, this));
+    if (homes.size() > listed.size()) {
+      homes.forEach(
+          (region, home) -> {
+            if (!listed.contains(region)) home.close();
+          });
+      homes.keySet().retainAll(listed);
+    }
+    var standings = homes.keySet().stream().map(freshness::of).toList().iterator();
+    heads.retry();
+    takeNews();
+    for (var home : homes.values()) home.settle(standings.next());
+    for (Pass pass : waiting.stream().filter(it -> !mustWait(it)).toList()) {
+      if (waiting.remove(pass)) pass.judged();
+    }
+  }
+}

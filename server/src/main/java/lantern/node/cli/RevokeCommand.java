@@ -1,0 +1,95 @@
+package lantern.node.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import lantern.base.config.ConfigException;
+import lantern.node.admin.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "revoke",
+    description = {
+      "End a user's or a token's access in every region.",
+      "It prints each home's answer, and fails unless all have stored it. Repeating it is safe.",
+      "Put a token from `lantern token --revoke` in LANTERN_TOKEN."
+    },
+    footer = {"%nFor example:", "  lantern revoke --sub u42"})
+final class RevokeCommand implements Callable<Integer> {
+  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(10);
+
+  private record Answer(@Nullable Map<String, String> homes, @Nullable String message) {}
+
+  @Option(names = "--sub", paramLabel = "USER", description = "Void this user's present tokens.")
+  private @Nullable String sub;
+
+  @Option(names = "--jti", paramLabel = "ID", description = "Void the token with this jti.")
+  private @Nullable String jti;
+
+  @Option(
+      names = "--before",
+      paramLabel = "SECONDS",
+      description = "With --sub: only tokens whose iat is under this. Default: now.")
+  private @Nullable Long before;
+
+  @Mixin private ClientOptions client = new ClientOptions();
+
+  @Override
+  public Integer call() throws GeneralSecurityException, IOException, InterruptedException {
+    if ((sub == null) == (jti == null)) throw new ConfigException("give either --sub or --jti");
+    if (jti != null && before != null) throw new ConfigException("--before goes with --sub");
+    var body = new LinkedHashMap<String, Object>();
+    if (sub != null) body.put("sub", sub);
+    if (jti != null) body.put("jti", jti);
+    if (before != null) body.put("before", before);
+    try (HttpClient http = client.http()) {
+      for (String url : client.urls()) {
+        try {
+          if (revoke(http, url, Json.write(body))) return 0;
+        } catch (IOException e) {
+          complain("no answer from a client port at " + url + ": " + e);
+        }
+      }
+    }
+    return 1;
+  }
+
+  private static boolean revoke(HttpClient http, String url, String body)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create(url + "/v1/revoke"))
+            .timeout(ANSWER_WITHIN)
+            .POST(HttpRequest.BodyPublishers.ofString(body));
+    Credentials.given().ifPresent(token -> request.header("Authorization", "Bearer " + token));
+    var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    Answer answer = Json.read(response.body().getBytes(UTF_8), Answer.class);
+    if (answer.homes == null) {
+      complain(url + " answered " + response.statusCode() + ": " + answer.message);
+      return false;
+    }
+    answer.homes.forEach(
+        (home, result) -> System.out.println(Terminal.oneLine(home + ": " + result)));
+    if (answer.homes.containsValue("not_ready")) {
+      complain(
+          "a home is not yet heard, or the upgrade to 0.6.0 is unfinished; see `lantern status`");
+    }
+    if (response.statusCode() != 200) complain("not every home has stored it; run this again");
+    return response.statusCode() == 200;
+  }
+
+  private static void complain(String message) {
+    System.err.println(Terminal.oneLine("lantern: " + message));
+  }
+}
