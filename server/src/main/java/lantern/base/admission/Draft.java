@@ -54,9 +54,9 @@ public record Draft(
     return new Draft(topic, data, key, seq, maySkip, writer);
   }
 
-  /** Processes of 0.5.0 would drop that name on the way. */
+  /** Or a hidden topic. Processes of 0.5.0 would drop the name, and not heed the topic. */
   public static boolean anyNamesAWriter(List<Draft> drafts) {
-    for (var draft : drafts) if (!draft.writer.isNone()) return true;
+    for (var draft : drafts) if (!draft.writer.isNone() || draft.topic.isHidden()) return true;
     return false;
   }
 
