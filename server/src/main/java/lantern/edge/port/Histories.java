@@ -25,6 +25,7 @@ import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.JsonWriter;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.RevokedTokens;
 import lantern.edge.port.protocol.TopicNames;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ record Histories(
     Topics topics,
     Freshness freshness,
     TopicNames names,
+    RevokedTokens revoked,
     ClientAdmission admission,
     ScheduledExecutorService loop) {
   private static final int DEFAULT_LIMIT = 100;
@@ -52,7 +54,8 @@ record Histories(
     }
   }
 
-  private record Asked(Topic topic, Start start, int limit, Reader reader, long arrivedNanos) {}
+  private record Asked(
+      Topic topic, Start start, int limit, Grant grant, Reader reader, long arrivedNanos) {}
 
   private record Call(
       Topics.Read read, HeldPages.Claim claim, long askedNanos, Exchange exchange) {}
@@ -64,11 +67,12 @@ record Histories(
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
-    fetch(new Asked(topic, start, limit(query), reader, System.nanoTime()), exchange);
+    fetch(new Asked(topic, start, limit(query), grant, reader, System.nanoTime()), exchange);
   }
 
   private void fetch(Asked asked, Exchange exchange) {
     Runnable again = () -> loop.execute(() -> fetch(asked, exchange));
+    if (!revoked.fetch(asked.grant, again)) return;
     if (!topics.fetchFor(asked.reader.user, asked.topic, again)) return;
     try {
       begin(asked, exchange);
@@ -80,6 +84,7 @@ record Histories(
   private void begin(Asked asked, Exchange exchange) throws Refusal {
     Topic topic = asked.topic;
     Reader reader = asked.reader;
+    revoked.checkReader(asked.grant, topic.home());
     Standing standing = freshness.of(topic.home());
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
     Cursor after = asked.start.on(topic, head);

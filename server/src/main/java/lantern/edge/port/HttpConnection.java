@@ -43,6 +43,7 @@ import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.protocol.ReplyQueue;
 import lantern.edge.port.protocol.RequestDecoder;
+import lantern.edge.port.protocol.RevokeBody;
 import lantern.edge.port.protocol.SealHeader;
 import lantern.edge.port.protocol.TopicNames;
 import lantern.edge.port.publishing.Publishes;
@@ -76,7 +77,8 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private sealed interface Reading {
     record Head() implements Reading {}
 
-    record Publish(Exchange exchange, Upload upload, ArrivalWindow window) implements Reading {}
+    record Publish(Exchange exchange, Upload upload, ArrivalWindow window, boolean isRevocation)
+        implements Reading {}
 
     /** The end of a request to subscribe, after which the connection changes hands. */
     record Upgrade(HttpRequest request, Subscriber subscriber) implements Reading {}
@@ -288,9 +290,9 @@ final class HttpConnection extends Client implements Publishes.Asker {
       return;
     }
     switch (path) {
-      case "/v1/publish" -> {
+      case "/v1/publish", "/v1/revoke" -> {
         requireMethod(request, HttpMethod.POST);
-        beginPublish(request, exchange);
+        beginPublish(request, exchange, path.equals("/v1/revoke"));
       }
       case "/v1/history" -> {
         requireGetOrHead(request);
@@ -327,8 +329,10 @@ final class HttpConnection extends Client implements Publishes.Asker {
     }
   }
 
-  private void beginPublish(HttpRequest request, Exchange exchange) throws Refusal {
+  private void beginPublish(HttpRequest request, Exchange exchange, boolean isRevocation)
+      throws Refusal {
     Verdict.Accepted token = authenticate(request);
+    if (isRevocation) RevokeBody.checkSender(shard.parts.access(), token.grant());
     // Past its share, a publisher is still answered, but does not keep the socket.
     exchange.last |= !takeShare(token);
     String holder = shard.parts.access().isOn() ? token.user() : null;
@@ -341,7 +345,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     Upload.checkLength(declaredBytes);
     var upload = new Upload(shard.admission, token.grant(), (int) declaredBytes);
     exchange.whenOver(upload::release);
-    reading = new Reading.Publish(exchange, upload, window);
+    reading = new Reading.Publish(exchange, upload, window, isRevocation);
     if (replies.size() == 1 && expectsContinue(request)) {
       wire.put(CONTINUE);
       wire.flush();
@@ -353,10 +357,15 @@ final class HttpConnection extends Client implements Publishes.Asker {
     if (whole) reading = publish.exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
       publish.upload.append(
-          part.content(), whole, upload -> shard.publishes.turnsAway(upload, this));
+          part.content(),
+          whole,
+          upload -> !publish.isRevocation && shard.publishes.turnsAway(upload, this));
       isStale &= !whole;
       if (whole && !hasShare()) lastPublish = publish.exchange;
-      if (whole) shard.publishes.publish(publish.upload, publish.window, publish.exchange, this);
+      if (whole && publish.isRevocation)
+        shard.publishes.revoke(publish.upload, publish.exchange, this);
+      else if (whole)
+        shard.publishes.publish(publish.upload, publish.window, publish.exchange, this);
     } catch (Refusal refusal) {
       shard.publishes.replies.countRefused(refusal);
       refuse(publish.exchange, refusal, !whole);

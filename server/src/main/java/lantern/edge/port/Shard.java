@@ -15,6 +15,7 @@ import lantern.edge.delivery.Tally;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.limits.Counters;
 import lantern.edge.port.limits.PortLimits;
+import lantern.edge.port.protocol.RevokedTokens;
 import lantern.edge.port.protocol.TopicNames;
 import lantern.edge.port.publishing.Publishes;
 import lantern.edge.port.publishing.Screen;
@@ -24,6 +25,8 @@ import lantern.edge.port.wire.SpillFile;
 import lantern.edge.port.wire.Tls;
 import lantern.edge.port.wire.Valve;
 import lantern.edge.port.wire.WriteBuffer;
+import lantern.edge.revocation.RequestPasses;
+import lantern.edge.revocation.Revocations;
 
 /** One event loop, with its connections and its delivery core. */
 final class Shard {
@@ -46,6 +49,8 @@ final class Shard {
   final ClientAdmission admission;
   final TopicNames names;
   final Delivery delivery;
+  final Revocations revocations;
+  final RevokedTokens revoked;
   final Publishes publishes;
   final Histories histories;
   final Subscribers subscribers;
@@ -84,17 +89,29 @@ final class Shard {
     this.writeBuffer =
         new WriteBuffer(limits.unsentBytes(), limits.spillBytes(), spill, this::execute);
     this.names = new TopicNames(parts.topology());
+    this.revocations =
+        new Revocations(
+            () -> parts.topology().regions(),
+            parts.topics(),
+            parts.freshness(),
+            limits.revocationBytes(),
+            parts.meters().revocations,
+            this::wake,
+            System.nanoTime());
+    this.revoked = new RevokedTokens(new RequestPasses(revocations), parts.freshness());
     this.publishes =
         new Publishes(
             parts.topology(),
             parts.region(),
             parts.publisher(),
             parts.wallClock(),
+            revoked,
             admission,
             results,
             loop,
             isForPublishers);
-    this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
+    this.histories =
+        new Histories(parts.topics(), parts.freshness(), names, revoked, admission, loop);
     this.delivery =
         new Delivery(
             parts.topics(),
@@ -162,6 +179,7 @@ final class Shard {
     woken.set(false);
     long nowNanos = System.nanoTime();
     subscribers.rejectExpired();
+    revocations.work(nowNanos);
     boolean more = delivery.work(nowNanos);
     if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
     startArrivals(nowNanos);

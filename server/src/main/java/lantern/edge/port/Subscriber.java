@@ -16,6 +16,7 @@ import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.wire.ClientWire;
 import lantern.edge.port.wire.Transport;
+import lantern.edge.revocation.Pass;
 import org.jspecify.annotations.Nullable;
 
 /** What WebSockets and event streams have in common: a session, and a token that runs out. */
@@ -28,6 +29,8 @@ abstract class Subscriber extends Client implements Outlet {
 
   /** Null until it is admitted, and again once it has been sent away. */
   private @Nullable Session session;
+
+  private @Nullable Pass pass;
 
   Subscriber(Shard shard, ClientWire wire) {
     super(shard, wire);
@@ -97,7 +100,14 @@ abstract class Subscriber extends Client implements Outlet {
     }
     if (user() instanceof String user) session.setUser(user);
     expireWith(token.grant());
-    return true;
+    Pass earlier = pass;
+    pass = shard.revocations.guard(token.grant().id(), session, this::revoked);
+    if (earlier != null) earlier.close();
+    return this.session != null;
+  }
+
+  void revoked() {
+    refuse(Refusal.unauthorized(Verdict.REVOKED));
   }
 
   /** Its session and its token take the rest of a socket's cost. */
@@ -190,6 +200,7 @@ abstract class Subscriber extends Client implements Outlet {
   }
 
   private void closeSession() {
+    if (pass != null) pass.close();
     if (session != null) session.close();
     session = null;
   }

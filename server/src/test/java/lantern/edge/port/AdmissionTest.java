@@ -336,7 +336,8 @@ class AdmissionTest {
         Port.ROOMY.tailsBytes(),
         Port.ROOMY.replayBytes(),
         1 << 20,
-        Port.ROOMY.clientBytes());
+        Port.ROOMY.clientBytes(),
+        1 << 20);
   }
 
   private static PortLimits withInputBytes(int bytes) {
@@ -352,6 +353,7 @@ class AdmissionTest {
         Port.ROOMY.tailsBytes(),
         Port.ROOMY.replayBytes(),
         1 << 20,
-        Port.ROOMY.clientBytes());
+        Port.ROOMY.clientBytes(),
+        1 << 20);
   }
 }

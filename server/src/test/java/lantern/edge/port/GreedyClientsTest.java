@@ -38,7 +38,8 @@ class GreedyClientsTest {
             Port.ROOMY.tailsBytes(),
             Port.ROOMY.replayBytes(),
             1 << 20,
-            Port.ROOMY.clientBytes());
+            Port.ROOMY.clientBytes(),
+            1 << 20);
     var port = new Port(limits, Transport.best());
     for (String user : users) port.grants.put(user, Grant.EVERYTHING);
     return port;

@@ -47,7 +47,8 @@ class KeptBytesTest {
             plenty,
             plenty,
             grantBytes,
-            Port.ROOMY.clientBytes()),
+            Port.ROOMY.clientBytes(),
+            1 << 20),
         Transport.best());
   }
 
@@ -104,7 +105,8 @@ class KeptBytesTest {
     int plenty = 4 << 20;
     var limits =
         new PortLimits(
-            1, 1000, 9000, plenty, plenty, plenty, plenty, plenty, plenty, plenty, plenty, 99_000);
+            1, 1000, 9000, plenty, plenty, plenty, plenty, plenty, plenty, plenty, plenty, 99_000,
+            1 << 20);
     try (var port = new Port(limits, Transport.best())) {
       port.grants.put("wide", listing("lisbon/wide", 300));
       port.grants.put("quiet", listing("lisbon/quiet", 3));

@@ -206,7 +206,8 @@ class PastCapacityTest {
             1 << 20,
             7 << 20,
             1 << 20,
-            Port.ROOMY.clientBytes());
+            Port.ROOMY.clientBytes(),
+            1 << 20);
     var port = new Port(limits, Transport.best());
     port.publisher = (drafts, _, answer) -> answers.add(() -> answer.accept(port.store(drafts)));
     return port;

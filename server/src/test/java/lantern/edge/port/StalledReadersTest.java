@@ -47,7 +47,8 @@ class StalledReadersTest {
           Port.ROOMY.tailsBytes(),
           Port.ROOMY.replayBytes(),
           1 << 20,
-          Port.ROOMY.clientBytes());
+          Port.ROOMY.clientBytes(),
+          1 << 20);
 
   static Stream<Arguments> ports() {
     return Stream.of(Transport.best(), Transport.NIO)
@@ -117,7 +118,8 @@ class StalledReadersTest {
             Port.ROOMY.tailsBytes(),
             Port.ROOMY.replayBytes(),
             1 << 20,
-            Port.ROOMY.clientBytes());
+            Port.ROOMY.clientBytes(),
+            1 << 20);
     try (var port = new Port(limits, Transport.best())) {
       port.diskHasRoom = () -> false;
       var readers = new ArrayList<Caller>();

@@ -22,6 +22,7 @@ import lantern.base.config.HeapPlan.Budget;
  * @param replayBytes for each shard, of pages that have been read and not yet sent
  * @param grantBytes of the patterns that WebSockets keep from large tokens
  * @param clientBytes of what clients keep for as long as they stay: see {@link ClientHeap}
+ * @param revocationBytes for each thread, of recent revocations
  */
 public record PortLimits(
     int shards,
@@ -35,7 +36,8 @@ public record PortLimits(
     long tailsBytes,
     long replayBytes,
     long grantBytes,
-    long clientBytes) {
+    long clientBytes,
+    long revocationBytes) {
   private static final int FILES_RESERVED = 1000;
   private static final int FILES_PER_PEER = 4;
 
@@ -76,7 +78,8 @@ public record PortLimits(
         plan.bytes(Budget.TAILS) / shards,
         plan.bytes(Budget.REPLAY_PAGES) / shards,
         clientBytes / 2,
-        clientBytes);
+        clientBytes,
+        plan.bytes(Budget.REVOCATIONS) / plan.portThreads());
   }
 
   /** Of large frames on their way to the spill file: the last third of their budget. */

@@ -17,7 +17,7 @@ import lantern.edge.port.protocol.Refusal;
 
 /** Words the replies to publishes, and counts them. */
 public final class PublishReplies {
-  private static final int FAILED_DEPENDENCY = 424;
+  static final int FAILED_DEPENDENCY = 424;
 
   /** Of a usual event's result. */
   private static final long RESULT_BYTES = 128;

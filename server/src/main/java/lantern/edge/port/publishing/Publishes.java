@@ -28,6 +28,7 @@ import lantern.edge.port.protocol.Opening;
 import lantern.edge.port.protocol.PlainPublish;
 import lantern.edge.port.protocol.PublishBody;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.RevokedTokens;
 import lantern.edge.port.protocol.TopicNames;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,10 @@ public final class Publishes {
     @Nullable Runnable holdReplies();
   }
 
+  private interface Step {
+    void run() throws Refusal;
+  }
+
   /** Refusals that fall due within this time share a beat. */
   private static final long ALARM_MIN_NANOS = 2_000_000;
 
@@ -61,11 +66,15 @@ public final class Publishes {
   private final ClientAdmission admission;
   private final ScheduledExecutorService loop;
   private final InstantSource wallClock;
+  private final RevokedTokens revoked;
   private final AdmissionController door;
   private final Brake brake = new Brake(System.nanoTime());
   private final RefusedLately refusedLately = new RefusedLately();
   private @Nullable ScheduledFuture<?> alarm;
   private long alarmAtNanos;
+
+  /** Of requests that wait while their token is held against revocations. */
+  private long unjudgedBytes;
 
   /**
    * @param isForPublishers the loop serves no subscribers
@@ -75,6 +84,7 @@ public final class Publishes {
       Region region,
       PublishService publisher,
       InstantSource wallClock,
+      RevokedTokens revoked,
       ClientAdmission admission,
       Counters results,
       ScheduledExecutorService loop,
@@ -84,6 +94,7 @@ public final class Publishes {
     this.admission = admission;
     this.loop = loop;
     this.wallClock = wallClock;
+    this.revoked = revoked;
     this.replies = new PublishReplies(results, admission.meters.refusals);
     this.beat = new PublishBeat(publisher, loop, isForPublishers, this::turn);
     this.door = new AdmissionController(beat, admission.publishBytes, region, admission::doorNanos);
@@ -114,6 +125,24 @@ public final class Publishes {
   /** Takes a request whose text is whole. */
   public void publish(Upload upload, ArrivalWindow window, Exchange exchange, Asker asker)
       throws Refusal {
+    take(upload);
+    var call = new Call(upload, exchange, asker);
+    whenJudged(call, () -> publish(call, window));
+  }
+
+  /** The same for a request to {@code POST /v1/revoke}. */
+  public void revoke(Upload upload, Exchange exchange, Asker asker) throws Refusal {
+    take(upload);
+    var call =
+        new RevokeCall(homes, admission.meters.revocations, reply -> asker.answer(exchange, reply));
+    Grant grant = upload.grant();
+    whenJudged(
+        new Call(upload, exchange, asker),
+        () ->
+            call.start(upload.parseRevocation(wallClock.millis()), grant, revoked, door::publish));
+  }
+
+  private void take(Upload upload) throws Refusal {
     if (!admission.takesPublishes()) throw admission.refuse(ClientAdmission.Reason.STOPPING);
     // A body may take any time to come.
     if (wallClock.millis() >= upload.grant().expiresAtEpochMillis()) {
@@ -121,14 +150,28 @@ public final class Publishes {
     }
     upload.finish();
     beat.noteRequest();
-    var call = new Call(upload, exchange, asker);
+  }
+
+  private void whenJudged(Call call, Step step) throws Refusal {
+    if (revoked.fetch(call.upload.grant(), () -> call.resume(step))) {
+      step.run();
+      return;
+    }
+    if (unjudgedBytes > PublishBody.MAX_BYTES)
+      throw admission.refuse(ClientAdmission.Reason.MEMORY);
+    call.waitingBytes = call.upload.heldBytes();
+    unjudgedBytes += call.waitingBytes;
+  }
+
+  private void publish(Call call, ArrivalWindow window) throws Refusal {
+    Upload upload = call.upload;
     // Read after the call's own time, so that a pause between the two cannot extend the window.
     long nowMillis = admission.windowClock.millis(wallClock.millis());
     if (upload.isTurnedAway()) {
       call.refuse();
     } else if (!window.contains(nowMillis)) {
       upload.discard();
-      asker.answer(exchange, window.missedAt(admission.windowClock, nowMillis));
+      call.asker.answer(call.exchange, window.missedAt(admission.windowClock, nowMillis));
     } else if (!door.isOpen() && upload.opening(homes) instanceof Opening opening) {
       long bytes = (long) upload.length() + upload.grant().extraBytes();
       door.knock(opening.party(), bytes, call.askedAtNanos, call);
@@ -181,6 +224,8 @@ public final class Publishes {
     private List<Topic> topics = List.of();
     private boolean isArray;
 
+    private int waitingBytes;
+
     Call(Upload upload, Exchange exchange, Asker asker) {
       this.upload = upload;
       this.exchange = exchange;
@@ -188,12 +233,27 @@ public final class Publishes {
       this.askedAtNanos = beat.cameAtNanos();
     }
 
+    void resume(Step step) {
+      unjudgedBytes -= waitingBytes;
+      if (exchange.isOver() || exchange.reply() != null) return;
+      try {
+        step.run();
+      } catch (Refusal refusal) {
+        replies.countRefused(refusal);
+        send(HttpReply.of(refusal));
+      }
+      beat.wake();
+    }
+
     List<Draft> parse() throws Refusal {
       Grant grant = upload.grant();
       PublishBody body = upload.parse(names);
       var named = new ArrayList<Topic>(body.drafts().size());
       var drafts = new ArrayList<Draft>(body.drafts().size());
+      Region judged = null;
       for (Draft draft : body.drafts()) {
+        if (!draft.topic().home().equals(judged)) revoked.checkWriter(grant, draft.topic().home());
+        judged = draft.topic().home();
         if (!grant.mayPublish(draft.topic())) {
           String advice = "the token's publish patterns do not cover " + draft.topic();
           throw new Refusal(ErrorCode.FORBIDDEN, advice);

@@ -14,7 +14,9 @@ import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.protocol.Opening;
 import lantern.edge.port.protocol.PublishBody;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.RevokeBody;
 import lantern.edge.port.protocol.TopicNames;
+import lantern.edge.revocation.Revocation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +122,12 @@ public final class Upload {
     byte[] whole = text;
     discard();
     return PublishBody.parse(whole, length, names);
+  }
+
+  Revocation parseRevocation(long nowMillis) throws Refusal {
+    byte[] whole = text;
+    discard();
+    return RevokeBody.parse(whole, length, nowMillis);
   }
 
   void discard() {
