@@ -70,6 +70,10 @@ public final class HeapPlan {
     /** Their reads that wait, and their pages that are not yet sent. */
     SERVED_READS(30, 0, UNCAPPED),
 
+    /** The newest revocations, which spare most tokens a lookup. */
+    REVOCATIONS(1, 1, 48),
+    /** The members of the rooms in the lanes that this replica leads. */
+    ROOMS(40, 0, UNCAPPED),
     /** The topics that this process watches on replicas. */
     MIRRORED_TOPICS(20, 125, UNCAPPED),
     /** The pages of those that are kept for crowds or wait for the port, and their dictionaries. */
@@ -159,6 +163,7 @@ public final class HeapPlan {
       case PUBLISHES -> REQUESTS_BYTES;
       case INPUT -> REQUESTS_BYTES * portThreads();
       case HISTORY_PAGES, HALF_SENT_FRAMES, REPLAY_PAGES -> 2 * MIB;
+      case REVOCATIONS, ROOMS -> MIB / 8;
       default -> LEAST_BYTES;
     };
   }

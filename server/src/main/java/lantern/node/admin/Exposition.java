@@ -117,6 +117,25 @@ public final class Exposition {
     histogram(
         "ack_seconds", "From reading a publish to acknowledging it.", meters.acknowledgement());
     histogram("delivery_seconds", "From an event's arrival here to its write.", meters.delivery());
+    var revoking = meters.revocations();
+    counter(
+        "revocations",
+        "Calls to revoke, by whether every home stored them.",
+        by(
+            "result",
+            Map.of("stored", revoking.stored.sum(), "incomplete", revoking.incomplete.sum())));
+    counter("revoked_uses", "Connections ended and requests refused.", revoking.refused.sum());
+    counter(
+        "revocation_lookups", "Stored revocations looked up for a token.", revoking.lookups.sum());
+    var presence = meters.presence();
+    gauge("presence_members", "Its clients' places in rosters.", presence.members.sum());
+    counter(
+        "presence_notes",
+        "Its reports of members to their homes.",
+        by(
+            "result",
+            Map.of("taken", presence.notesTaken.sum(), "failed", presence.notesFailed.sum())));
+    counter("presence_rosters", "Rosters written to members.", presence.rosters.sum());
   }
 
   static Map<Labels, Double> byHome(List<Lag> lags, ToDoubleFunction<Lag> value) {

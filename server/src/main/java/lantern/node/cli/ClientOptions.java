@@ -43,14 +43,18 @@ public final class ClientOptions {
 
   /** A publisher to these replicas, with the token from the environment. */
   public Publisher.Builder publisher() throws GeneralSecurityException, IOException {
-    var http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .sslContext(tls());
-    var builder = Publisher.to(urls().toArray(String[]::new)).httpClient(http.build());
+
+    var builder = Publisher.to(urls().toArray(String[]::new)).httpClient(http());
     Credentials.given().ifPresent(token -> builder.token(() -> token));
     return builder;
+  }
+
+  HttpClient http() throws GeneralSecurityException, IOException {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .connectTimeout(CONNECT_TIMEOUT)
+        .sslContext(tls())
+        .build();
   }
 
   SSLContext tls() throws GeneralSecurityException, IOException {

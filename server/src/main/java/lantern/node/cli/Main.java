@@ -40,6 +40,7 @@ public final class Main {
           PublishCommand.class,
           TailCommand.class,
           TokenCommand.class,
+          RevokeCommand.class,
           StatusCommand.class,
           MembersCommand.class,
           VouchCommand.class,

@@ -1,15 +1,21 @@
 package lantern.node.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import lantern.base.access.Grant;
 import lantern.base.access.Mint;
+import lantern.base.access.TokenId;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigException;
+import lantern.node.admin.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,6 +46,24 @@ final class TokenCommand implements Runnable {
   @Option(names = "--admin", description = "It may read the cluster's state and change members.")
   private boolean admin;
 
+  @Option(
+      names = "--presence",
+      paramLabel = "PATTERN",
+      description = "Topics whose rosters it may join.")
+  private List<String> presence = new ArrayList<>();
+
+  @Option(names = "--info", paramLabel = "TEXT", description = "A name for rosters to show.")
+  private @Nullable String info;
+
+  @Option(names = "--revoke", description = "It may revoke any user or token.")
+  private boolean revoke;
+
+  @Option(names = "--sub", paramLabel = "USER", description = "Its user, who can then be revoked.")
+  private @Nullable String sub;
+
+  @Option(names = "--jti", paramLabel = "ID", description = "A name to revoke this one token by.")
+  private @Nullable String jti;
+
   @Option(names = "--ttl", paramLabel = "TIME", description = "How long it lasts. Default: 1h.")
   private Duration ttl = Duration.ofHours(1);
 
@@ -54,16 +78,29 @@ final class TokenCommand implements Runnable {
     if (!reset.isEmpty() && publish.isEmpty()) {
       throw new ConfigException("a reset is a publish, so --reset needs --publish too");
     }
-    if (subscribe.isEmpty() && publish.isEmpty() && !admin) {
-      throw new ConfigException("give at least one of --subscribe, --publish and --admin");
+    if (subscribe.isEmpty() && publish.isEmpty() && presence.isEmpty() && !admin && !revoke) {
+      throw new ConfigException(
+          "give at least one of --subscribe, --publish, --presence, --revoke and --admin");
     }
-    for (String pattern : Stream.of(subscribe, publish, reset).flatMap(List::stream).toList()) {
+    for (String pattern :
+        Stream.of(subscribe, publish, reset, presence).flatMap(List::stream).toList()) {
       if (!Grant.isPattern(pattern)) {
         throw new ConfigException(pattern + " matches no topic; write a/b, a/b/* or *");
       }
     }
-    long expiry = Instant.now().plus(ttl).toEpochMilli();
-    System.out.println(mint().token(new Grant(subscribe, publish, reset, admin, expiry)));
+    if ("".equals(sub) || "".equals(jti)) throw new ConfigException("--sub or --jti is empty");
+    String json = info == null ? null : Json.write(info);
+    if (json != null && json.getBytes(UTF_8).length > Grant.MAX_INFO_BYTES) {
+      throw new ConfigException("--info is over 128 bytes as JSON; shorten it");
+    }
+    Instant now = Instant.now();
+    var names = new LinkedHashMap<String, Object>();
+    if (sub != null) names.putAll(Map.of("sub", sub, "iat", now.getEpochSecond()));
+    if (jti != null) names.put("jti", jti);
+    long expiry = now.plus(ttl).toEpochMilli();
+    var grant =
+        new Grant(subscribe, publish, reset, presence, json, admin, revoke, expiry, TokenId.NONE);
+    System.out.println(mint().token(grant, names));
   }
 
   private Mint mint() {
