@@ -19,6 +19,9 @@ public final class Topic {
       "a topic is <home>/<path>: at most 255 bytes of UTF-8, with no control character, * or empty"
           + " segment";
 
+  /** A topic with this segment belongs to the server, and no client may name it. */
+  public static final String HIDDEN = "_lantern";
+
   /** Lets topics share their home's object. Threads may race for a slot, and do no harm. */
   private static final @Nullable Region[] HOMES = new Region[64];
 
@@ -69,6 +72,15 @@ public final class Topic {
     byte[] utf8 = name.getBytes(UTF_8);
     if (previous == '/' || utf8.length > MAX_BYTES) return Optional.empty();
     return Optional.of(new Topic(name, utf8));
+  }
+
+  /** One of the server's own, under a home or a project. Empty if the name would be too long. */
+  public static Optional<Topic> hidden(String under, String path) {
+    return parse(under + "/" + HIDDEN + "/" + path);
+  }
+
+  public boolean isHidden() {
+    return name.contains("/" + HIDDEN + "/") || name.endsWith("/" + HIDDEN);
   }
 
   private static Region shared(String home) {

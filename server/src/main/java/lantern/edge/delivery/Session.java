@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import lantern.base.cluster.Region;
 import lantern.base.seal.SealDesk;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
@@ -140,6 +141,17 @@ public final class Session extends Bag.Member {
   /** Replaces what the client may read. No further event is sent on a topic that it has lost. */
   public void permit(Predicate<Topic> topics) {
     subscriptions.permit(topics);
+  }
+
+  /** Its requests wait until {@link #clear}, while its token is held against revocations. */
+  public void awaitClearance() {
+    subscriptions.awaitClearance();
+  }
+
+  /** Says which homes are known not to have revoked its token. Other homes are not ready. */
+  public void clear(Predicate<Region> homes) {
+    subscriptions.clear(homes);
+    if (requests.size() > 0) askForTurn();
   }
 
   /** Requests not yet taken up. The caller bounds them, by reading no more from the client. */

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import lantern.base.cluster.Region;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,8 @@ final class Subscriptions {
   private final Delivery delivery;
   private final Map<Topic, Subscription> byTopic = new Object2ObjectOpenHashMap<>(2);
   private Predicate<Topic> permitted = _ -> true;
+  private Predicate<Region> cleared = _ -> true;
+  private boolean awaitsClearance;
 
   Subscriptions(Session session, ClientRequests requests, Delivery delivery) {
     this.session = session;
@@ -33,11 +37,26 @@ final class Subscriptions {
   /** See {@link Session#permit}. */
   void permit(Predicate<Topic> topics) {
     permitted = topics;
+    keepOnly(topics, Subscriptions::forbidden);
+  }
+
+  void awaitClearance() {
+    awaitsClearance = true;
+  }
+
+  /** See {@link Session#clear}. */
+  void clear(Predicate<Region> homes) {
+    cleared = homes;
+    awaitsClearance = false;
+    keepOnly(topic -> homes.test(topic.home()), Subscriptions::notCleared);
+  }
+
+  private void keepOnly(Predicate<Topic> topics, Function<Topic, Frame> refusal) {
     for (Subscription subscription : List.copyOf(all())) {
       Topic topic = subscription.feed.topic;
       if (topics.test(topic)) continue;
       remove(subscription);
-      requests.addFirst(new ClientRequests.Say(forbidden(topic)));
+      requests.addFirst(new ClientRequests.Say(refusal.apply(topic)));
       session.askForTurn();
     }
   }
@@ -78,6 +97,7 @@ final class Subscriptions {
 
   /** The first request, unless it has to wait. */
   private ClientRequests.@Nullable Request nextRequest() {
+    if (awaitsClearance) return null;
     var first = requests.first();
     boolean mustWait =
         switch (first) {
@@ -105,6 +125,8 @@ final class Subscriptions {
       refuse(topic, ErrorCode.ALREADY_SUBSCRIBED, "unsubscribe first to use another cursor");
     } else if (!permitted.test(topic)) {
       session.send(forbidden(topic));
+    } else if (!cleared.test(topic.home())) {
+      session.send(notCleared(topic));
     } else if (request.start() instanceof Start.Malformed) {
       refuse(topic, ErrorCode.BAD_CURSOR, Start.RULE);
     } else if (byTopic.size() >= Session.MAX_TOPICS) {
@@ -159,6 +181,11 @@ final class Subscriptions {
 
   private void refuse(Topic topic, ErrorCode code, String message) {
     session.send(new Frame.Failure(code, message, topic.name()));
+  }
+
+  private static Frame notCleared(Topic topic) {
+    String message = "that home is not yet heard here, so its revoked tokens are not known; retry";
+    return new Frame.Failure(ErrorCode.NOT_READY, message, topic.name());
   }
 
   private static Frame forbidden(Topic topic) {

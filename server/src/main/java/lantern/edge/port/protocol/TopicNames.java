@@ -8,6 +8,9 @@ import lantern.edge.delivery.ErrorCode;
 public record TopicNames(Topology topology) {
   public Topic resolve(String name) throws Refusal {
     Topic topic = Topic.parse(name).orElseThrow(() -> new Refusal(ErrorCode.BAD_TOPIC, Topic.RULE));
+    if (topic.isHidden()) {
+      throw new Refusal(ErrorCode.BAD_TOPIC, "the segment _lantern is the server's; use another");
+    }
     if (!topology.has(topic.home())) {
       String advice = "a topic starts with its home, one of " + topology.regions();
       throw new Refusal(ErrorCode.UNKNOWN_HOME, advice);
