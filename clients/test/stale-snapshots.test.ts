@@ -75,6 +75,4 @@ async function checkOldSnapshots(t: TestContext, restores: number) {
 test('a new page believes an old snapshot only of a board that has not been edited since', (t) =>
   checkOldSnapshots(t, 1));
 
-test('also once the epoch has changed again', { todo: 'known bug stale-snapshot-believed' }, (t) =>
-  checkOldSnapshots(t, 2),
-);
+test('also once the epoch has changed again', (t) => checkOldSnapshots(t, 2));

@@ -36,8 +36,22 @@ An earlier guess here was that this needs a new format on disk. The marks are he
 
 With no `cursor`, a stale `{seq: 5}` is the very answer that a fresh one is. No fix is possible, and a test in `follow.test.ts` asserts it.
 
-## Still open
+## A cache that outlives two epochs
 
-A cache may outlive two changes of epoch, with the edit between them. Naming the epoch of the last event would show that if the snapshot is level with the topic, and was not built. If the snapshot is ahead, it looks like a right one whose last events were lost.
+With the edit between two changes of epoch, `edited_in_epoch` was absent, and the page believed the snapshot. It was also absent wherever 0.5.0 had applied the edit. The flag was evidence against a snapshot, so each gap in it was a wrong answer.
 
-This case was first listed as left to the user. It has a fix left to try, so it is a known issue again, with a marked test in `stale-snapshots.test.ts`.
+**Fix.** The burden of proof is turned round. `quiet_since` replaces the flag, which was never released. It names the epoch after which the topic has had no event. `follow` believes a cursor of another epoch only if it is of that one, or if the topic is empty. The page's own memory of edits is gone, and so are the 23 bytes.
+
+A topic's mark already held the position at which its epoch starts. Two more marks for each ended epoch give its name. One says how far edits were marked, so that a spell under 0.5.0 voids the claim for that epoch.
+
+| Other rules | |
+|---|---|
+| Never believe another epoch | Every quiet board would stay `catching_up` after each restore |
+| Compare the epochs' dates | It rests on clocks, which a restored machine may have wrong |
+| List every epoch since the last edit | It would spare the second case below, for a list in each frame and gateway |
+
+**Cost.** Two kinds of right snapshot now have no proof. Their pages show them, but say `catching_up` and load again until the next edit. One is of a board last edited before an epoch in which 0.5.0 ran. The other is of a board whose only edits in an epoch were all lost by a second restore.
+
+**Tests.** The marked test in `stale-snapshots.test.ts` passes. `follow.test.ts` has a level snapshot and one that is ahead. Every simulated viewer checks each claim, and `EditedInEpochTest` has a third mutant.
+
+**Not the same kind.** A page that witnesses a rollback says `live` until its seal has been judged. No snapshot is involved. To wait for the verdict would keep pages from `live` whenever a desk is slow or full.

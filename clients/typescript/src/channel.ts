@@ -27,8 +27,8 @@ export interface Host {
  * cursor, so one that stays ahead of a `live` replica is reset here.
  */
 export class Channel {
-  /** The last epoch in which the topic is known to have had an event. */
-  editedEpoch: string | undefined;
+  /** An earlier epoch than the stream's, after which the topic is known to have had no event. */
+  quietSince: string | undefined;
   readonly #topic: string;
   readonly #host: Host;
   readonly #subscribers = new Set<Subscriber>();
@@ -70,7 +70,7 @@ export class Channel {
   }
 
   receive(frame: TopicFrame, text: string): void {
-    if ('edited_in_epoch' in frame && frame.edited_in_epoch) this.editedEpoch = frame.epoch;
+    if (frame.type === 'subscribed' || frame.type === 'reset') this.quietSince = frame.quiet_since;
     switch (frame.type) {
       case 'event':
         this.#deliver(frame, text);
@@ -172,7 +172,7 @@ export class Channel {
     const previous = this.#cursor;
     const event = eventOf(`${stream.epoch}-${frame.seq}`, frame, text);
     stream.seq = frame.seq;
-    if (frame.seq > stream.head) this.editedEpoch = stream.epoch;
+    if (frame.seq > stream.head) this.quietSince = undefined;
     this.#cursor = event.cursor;
     for (const subscriber of this.#subscribers) {
       if (subscriber.cursor !== previous || this.#phase !== 'streaming') continue;

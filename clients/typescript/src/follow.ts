@@ -48,8 +48,8 @@ export interface FollowerHost {
   readonly subscribe: Subscribe;
   /** The most that a frame of this topic's home can have been on its way; `null` if unknown. */
   delayMs(topic: string): number | null;
-  /** The last epoch in which a topic that is being read is known to have had an event. */
-  editedEpoch(topic: string): string | undefined;
+  /** An earlier epoch, after which a topic that is being read is known to have had no event. */
+  quietSince(topic: string): string | undefined;
   report(error: LanternError): void;
   forget(follower: Follower): void;
 }
@@ -67,6 +67,15 @@ const LONGEST_REFUSED_MS = 60_000;
 const MAX_MOVES = 3;
 
 const epochOf = ({ cursor }: Position) => cursor.replace(/-\d+$/, '');
+
+const isOfOtherEpoch = ({ seq, cursor }: Checked, latest: Position) =>
+  cursor !== `${epochOf(latest)}-${seq}` && `${cursor}`.endsWith(`-${seq}`);
+
+/** A number of another epoch does not say which events a snapshot lacks, so it must lack none. */
+function mayBeOfLostHistory(snapshot: Checked, latest: Position, quietSince?: string): boolean {
+  if (!isOfOtherEpoch(snapshot, latest) || latest.seq === 0) return false;
+  return snapshot.seq < latest.seq || snapshot.cursor !== `${quietSince}-${snapshot.seq}`;
+}
 
 /**
  * The snapshot-then-subscribe recipe. Whatever it cannot vouch for, it loads again, and it is not
@@ -91,9 +100,6 @@ export class Follower {
   #loadedAtMs = Number.POSITIVE_INFINITY;
   /** The last snapshot that was ahead of the replica, with the epoch that the topic then had. */
   #ahead: { readonly epoch: string; readonly seq: number } | undefined;
-  /** The last epoch in which the topic is known to have had an event. */
-  #editedEpoch: string | undefined;
-  #lastReset: Position | undefined;
   /** The last snapshot's generation, while none has had the board since its topic was empty. */
   #lastEmpty: Generation | undefined;
   #failures = 0;
@@ -160,13 +166,9 @@ export class Follower {
   }
 
   async #load(latest: Position): Promise<void> {
-    this.#editedEpoch = this.#host.editedEpoch(this.#topic) ?? this.#editedEpoch;
+    const quietSince = this.#host.quietSince(this.#topic);
     const step = this.#leave();
     const askedAt = now();
-    const reset = this.#lastReset;
-    if (reset && epochOf(reset) === epochOf(latest) && latest.seq > reset.seq) {
-      this.#editedEpoch = epochOf(latest);
-    }
     try {
       const snapshot = await this.#loader.load(latest);
       this.#wantsPreview = false;
@@ -174,7 +176,8 @@ export class Follower {
       if (!this.#checksums.acceptsSnapshot(snapshot.checksum)) {
         throw new Error('the board does not match its checksum. Read both in one statement');
       }
-      this.#readAfter(snapshot, latest, askedAt);
+      if (mayBeOfLostHistory(snapshot, latest, quietSince)) this.#startOver();
+      else this.#readAfter(snapshot, latest, askedAt);
     } catch (cause) {
       if (step !== this.#step) return;
       this.#startOver();
@@ -182,7 +185,8 @@ export class Follower {
     }
   }
 
-  #readAfter({ seq, cursor, generation }: Checked, latest: Position, askedAt: Moment): void {
+  #readAfter(snapshot: Checked, latest: Position, askedAt: Moment): void {
+    const { seq, cursor, generation } = snapshot;
     const cursorAt = (seq: number) => latest.cursor.replace(/\d+$/, `${seq}`);
     // Events up to the generation's number are of a history that the database may have lost, and
     // those up to a landmark are in the snapshot or not its database's.
@@ -200,18 +204,10 @@ export class Follower {
         return;
       }
     }
-    const isOfOtherEpoch = cursor !== cursorAt(seq) && `${cursor}`.endsWith(`-${seq}`);
-    if (
-      !generation &&
-      isOfOtherEpoch &&
-      (seq < latest.seq || this.#editedEpoch === epochOf(latest))
-    ) {
-      // It lacks events, and its number does not say which: any of the topic's may be new.
-      this.#startOver();
-      return;
-    }
     const isProven =
-      generation || cursor === cursorAt(seq) || (!isOfOtherEpoch && this.#hasGrown(seq, latest));
+      generation ||
+      cursor === cursorAt(seq) ||
+      (!isOfOtherEpoch(snapshot, latest) && this.#hasGrown(seq, latest));
     let isInDoubt = false;
     const doubt = (forMs: number) => {
       if (isInDoubt) return;
@@ -233,7 +229,6 @@ export class Follower {
       // so they are read and skipped.
       cursor: cursorAt(latest.seq <= fence ? latest.seq : Math.min(seq, latest.seq)),
       onEvent: (event) => {
-        if (event.seq > latest.seq) this.#editedEpoch = epochOf(latest);
         if (event.seq <= Math.max(seq, fence)) {
           if (!isProven) doubt(RECHECK_AFTER_MS);
           return;
@@ -320,7 +315,6 @@ export class Follower {
   }
 
   #reset(reset: Reset, waitMs?: number): void {
-    this.#lastReset = reset;
     this.#startOver(waitMs);
     if (!this.#closed) notify(this.#options.onReset, reset);
   }

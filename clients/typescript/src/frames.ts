@@ -7,8 +7,8 @@ export type Request =
 
 export type EventFrame = { type: 'event'; topic: string; seq: number; data: unknown };
 
-/** Where a stream stands. Release 0.5.0 never says that the topic has had an event in the epoch. */
-type Placed = { topic: string; epoch: string; seq: number; edited_in_epoch?: boolean };
+/** Where a stream stands. `quiet_since` is an earlier epoch, after which the topic had no event. */
+type Placed = { topic: string; epoch: string; seq: number; quiet_since?: string };
 
 /** What a replica says about one subscription. */
 export type TopicFrame =

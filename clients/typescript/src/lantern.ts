@@ -67,7 +67,7 @@ export class Lantern {
       connection,
       subscribe: (topic, inner) => this.#read(topic, inner),
       delayMs: (topic) => this.#delayMs(homeOf(topic)),
-      editedEpoch: (topic) => this.#channels.get(topic)?.editedEpoch,
+      quietSince: (topic) => this.#channels.get(topic)?.quietSince,
       forget: (follower) => this.#followers.delete(follower),
       report: this.#report,
     };

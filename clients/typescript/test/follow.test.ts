@@ -174,7 +174,7 @@ test('shows a snapshot while Lantern is unreachable, and loads another when it a
 });
 
 /** A board whose backend stores each receipt's number, and a live replica that has the topic up to 5. */
-async function board(t: TestContext, snapshot: Snapshot, alsoSaid = {}) {
+async function board(t: TestContext, snapshot: Snapshot, quietSince?: string) {
   const { lantern, accepted, idle, pass, seen, handlers } = scene(t);
   const page = { loads: 0, state: '' };
   lantern.follow(TOPIC, {
@@ -193,7 +193,7 @@ async function board(t: TestContext, snapshot: Snapshot, alsoSaid = {}) {
         if (type === 'unsubscribe') socket.say(UNSUBSCRIBED);
         else
           socket.say(
-            { ...subscribed(head), ...alsoSaid },
+            { ...subscribed(head), quiet_since: head === 5 ? quietSince : undefined },
             { type: 'status', home: 'lisbon', state: 'live' },
           );
       }
@@ -234,7 +234,7 @@ test('nor does one that the backend keeps as its highest', async (t) => {
 
 test('with its cursor, that is what a cache of the lost history gives, so it is not live', async (t) => {
   const snapshot = { seq: 25, cursor: 'old-25' };
-  const { page, serve, publish } = await board(t, snapshot);
+  const { page, serve, publish } = await board(t, snapshot, 'old');
   for (const _ of range(3)) {
     const { loads } = page;
     publish();
@@ -280,7 +280,7 @@ test('a snapshot of another epoch that is behind the topic is loaded until it is
 });
 
 test('one that is level with it is followed, since a quiet board keeps its old cursor', async (t) => {
-  const { page, seen, serve, publish } = await board(t, { seq: 5, cursor: 'old-5' });
+  const { page, seen, serve, publish } = await board(t, { seq: 5, cursor: 'old-5' }, 'old');
   publish();
   await serve(5);
   deepEqual([page, seen], [{ loads: 1, state: 'live' }, [6]]);
@@ -288,7 +288,7 @@ test('one that is level with it is followed, since a quiet board keeps its old c
 
 test('but not once the page has seen an event of this epoch', async (t) => {
   const snapshot = { seq: 7, cursor: 'old-7' };
-  const { page, seen, serve, publish } = await board(t, snapshot);
+  const { page, seen, serve, publish } = await board(t, snapshot, 'old');
   for (const _ of range(2)) {
     publish();
     await serve(5);
@@ -313,7 +313,7 @@ test('nor if the topic has moved between a reset and the next load', async (t) =
 test('a cached snapshot of a lost history is not believed, though it is level with the topic', async (t) => {
   // The backend has had five new edits. Only the replica can tell that from the quiet board above.
   const snapshot = { seq: 5, cursor: 'old-5' };
-  const { page, serve } = await board(t, snapshot, { edited_in_epoch: true });
+  const { page, serve } = await board(t, snapshot);
   await serve(5);
   equal(page.state, 'catching_up');
   snapshot.cursor = 'e-5';
@@ -321,8 +321,20 @@ test('a cached snapshot of a lost history is not believed, though it is level wi
   equal(page.state, 'live');
 });
 
+for (const seq of [5, 9]) {
+  test(`nor is one at ${seq}, if the topic was last edited in an epoch between`, async (t) => {
+    const snapshot = { seq, cursor: `old-${seq}` };
+    const { page, serve } = await board(t, snapshot, 'between');
+    await serve(5);
+    equal(page.state, 'catching_up');
+    Object.assign(snapshot, { seq: 5, cursor: 'between-5' });
+    await serve(12);
+    equal(page.state, 'live');
+  });
+}
+
 test('with no cursor it is believed, since a fresh one is the very same', async (t) => {
-  const { page, serve } = await board(t, { seq: 5 }, { edited_in_epoch: true });
+  const { page, serve } = await board(t, { seq: 5 });
   await serve(5);
   deepEqual(page, { loads: 1, state: 'live' });
 });

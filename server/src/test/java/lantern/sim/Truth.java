@@ -48,9 +48,12 @@ public final class Truth {
     return events(topic).get((int) seq - 1);
   }
 
-  boolean hasEventIn(Epoch epoch, Topic topic) {
-    return head(topic) > 0
-        && entries.get((int) events(topic).getLast().position - 1).epoch().equals(epoch);
+  /** Whether the topic's events up to that number all came before the end of that epoch. */
+  boolean isQuietSince(Epoch epoch, Topic topic, long seq) {
+    return seq == 0
+        || entries.stream()
+            .skip(event(topic, seq).position - 1)
+            .anyMatch(entry -> entry.epoch().equals(epoch));
   }
 
   /** The number of the last reset up to this one, or 0. */

@@ -153,10 +153,11 @@ public final class Viewer implements Outlet {
     return !stalled;
   }
 
-  private void requireEventIn(Epoch epoch, Topic topic) {
+  private void requireQuiet(Topic topic, Cursor head, Epoch since) {
+    if (since.equals(Epoch.NONE) || world.judge.historyIsLost) return;
     Judge.require(
-        world.judge.historyIsLost || world.judge.truth(topic, epoch).hasEventIn(epoch, topic),
-        "a topic is said to have been edited in an epoch only if it was");
+        world.judge.truth(topic, head.epoch()).isQuietSince(since, topic, head.seq()),
+        "a topic is said to be quiet since an epoch only if no later one has edited it");
   }
 
   @Override
@@ -164,8 +165,8 @@ public final class Viewer implements Outlet {
     framesThisTurn++;
     var judge = world.judge;
     switch (frame) {
-      case Frame.Subscribed(Topic topic, Cursor at, long head, boolean isEditedInEpoch) -> {
-        if (isEditedInEpoch) requireEventIn(at.epoch(), topic);
+      case Frame.Subscribed(Topic topic, Cursor at, long head, Epoch quietSince) -> {
+        requireQuiet(topic, new Cursor(at.epoch(), head), quietSince);
         Judge.require(
             subscribed.add(topic) && at.seq() == seq(topic), "a subscription starts at its cursor");
         Judge.require(
@@ -190,7 +191,7 @@ public final class Viewer implements Outlet {
         world.count("events delivered");
       }
       case Frame.Reset reset -> {
-        if (reset.isEditedInEpoch()) requireEventIn(reset.at().epoch(), reset.topic());
+        requireQuiet(reset.topic(), reset.at(), reset.quietSince());
         Judge.require(
             judge.historyIsLost || isJust(reset), "a cursor is reset only for the reason given");
         boolean wasSubscribed = !subscribed.add(reset.topic());

@@ -2,6 +2,7 @@ package lantern.sim;
 
 import java.time.Duration;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
@@ -20,7 +21,7 @@ public final class Visitor implements Outlet {
   public Answer answer;
 
   /** What that answer said. */
-  public boolean isEditedInEpoch;
+  public Epoch quietSince;
 
   private final Program process;
   private final Session session;
@@ -67,9 +68,8 @@ public final class Visitor implements Outlet {
   @Override
   public void send(Frame frame) {
     if (answer != null) return;
-    isEditedInEpoch =
-        (frame instanceof Frame.Subscribed subscribed && subscribed.isEditedInEpoch())
-            || (frame instanceof Frame.Reset reset && reset.isEditedInEpoch());
+    if (frame instanceof Frame.Subscribed subscribed) quietSince = subscribed.quietSince();
+    if (frame instanceof Frame.Reset reset) quietSince = reset.quietSince();
     answer =
         switch (frame) {
           case Frame.Subscribed(_, var at, long head, _) ->
