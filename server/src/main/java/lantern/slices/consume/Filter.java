@@ -18,6 +18,7 @@ import lantern.base.cluster.Region;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.slices.message.FrameBatcher;
 import lantern.slices.message.SliceReply;
@@ -131,12 +132,12 @@ final class Filter {
         return take(slice, unpacker);
       }
       case SliceReply.Position position -> take(position, from, nowNanos);
-      case SliceReply.Head(TopicDigest topic, long seq, boolean isOfEpoch) -> {
+      case SliceReply.Head(TopicDigest topic, long seq, Epoch quietSince) -> {
         var watch = answered(topic);
         var head = new Cursor(watch.lane.epoch(), seq);
         if (watch.item.hasHead()) watch.lane.countStaleHeads(-1);
         watch.state = State.CURRENT;
-        mirror.jump(watch.item, head, isOfEpoch);
+        mirror.jump(watch.item, head, quietSince);
       }
       case SliceReply.NoHead(TopicDigest topic) -> {
         var watch = answered(topic);

@@ -49,8 +49,8 @@ final class Mirror {
 
     private long seq;
 
-    /** See {@link Topics#hasEventIn}. */
-    private boolean isEditedInEpoch;
+    /** See {@link Topics#quietSince}. */
+    private Epoch quietSince = Epoch.NONE;
 
     // See KnownHead.
     private long resetSeq;
@@ -130,10 +130,10 @@ final class Mirror {
     return item.head();
   }
 
-  synchronized boolean hasEventIn(Topic topic, Epoch epoch) {
-    return items.get(topic) instanceof Item item
-        && item.isEditedInEpoch
-        && epoch.equals(item.epoch);
+  synchronized Epoch quietSince(Topic topic, Epoch epoch) {
+    return items.get(topic) instanceof Item item && epoch.equals(item.epoch)
+        ? item.quietSince
+        : Epoch.NONE;
   }
 
   synchronized Optional<KnownHead> known(Topic topic) {
@@ -180,9 +180,9 @@ final class Mirror {
   }
 
   /** Moves a head with no event passing, unless it is there or further already. */
-  synchronized void jump(Item item, Cursor head, boolean isOfEpoch) {
+  synchronized void jump(Item item, Cursor head, Epoch quietSince) {
     boolean isSameEpoch = head.epoch().equals(item.epoch);
-    item.isEditedInEpoch = isOfEpoch || (isSameEpoch && item.isEditedInEpoch);
+    if (!isSameEpoch || head.seq() >= item.seq) item.quietSince = quietSince;
     if (!isSameEpoch) item.resetSeq = 0;
     else if (head.seq() <= item.seq) return;
     item.epoch = head.epoch();
@@ -194,7 +194,7 @@ final class Mirror {
 
   /** Takes a publisher's reset, which is past the head. */
   synchronized void reset(Item item, Cursor at) {
-    jump(item, at, true);
+    jump(item, at, Epoch.NONE);
     item.resetSeq = at.seq();
   }
 
@@ -203,7 +203,7 @@ final class Mirror {
         epoch.equals(item.epoch) && event.seq() == item.seq + 1,
         "a gateway is sent every event after the head that it was given");
     item.seq++;
-    item.isEditedInEpoch = true;
+    item.quietSince = Epoch.NONE;
     item.watchers.publish(epoch, event);
   }
 

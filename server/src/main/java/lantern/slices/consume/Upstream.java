@@ -35,6 +35,7 @@ import lantern.base.serve.TapQueue;
 import lantern.base.serve.TapQueues;
 import lantern.base.serve.TopicSource;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics.Page;
@@ -212,8 +213,8 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   }
 
   @Override
-  public boolean hasEventIn(Topic topic, Cursor head) {
-    return mirror.hasEventIn(topic, head.epoch());
+  public Epoch quietSince(Topic topic, Cursor head) {
+    return mirror.quietSince(topic, head.epoch());
   }
 
   @Override

@@ -177,7 +177,7 @@ final class Slicer {
       follower.tell(id, marks, nowNanos);
       levelAt = null;
     }
-    follower.gateway.send(new SliceReply.Head(topic, head.seq(), head.isOfEpoch()), nowNanos);
+    follower.gateway.send(new SliceReply.Head(topic, head.seq(), head.quietSince()), nowNanos);
   }
 
   private static boolean isBehind(ConsumerCursor follower, LogId tip) {

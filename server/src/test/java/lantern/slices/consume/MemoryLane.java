@@ -16,6 +16,7 @@ import lantern.base.batch.TopicDigest;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex.Numbered;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.StoredTopics;
 
@@ -96,8 +97,7 @@ final class MemoryLane implements AppliedLane {
 
   @Override
   public Optional<Head> head(TopicDigest topic) {
-    return tip()
-        .map(tip -> new Head(heads.getOrDefault(topic, 0L), tip.id(), heads.containsKey(topic)));
+    return tip().map(tip -> new Head(heads.getOrDefault(topic, 0L), tip.id(), Epoch.NONE));
   }
 
   @Override

@@ -25,7 +25,7 @@ class MirrorThreadsTest {
   void aWatcherGetsTheEventAfterTheHeadThatItWasGiven() {
     mirror.fetch(null, BOARD, () -> {});
     var item = mirror.takeAdded().getFirst();
-    mirror.jump(item, new Cursor(EPOCH, 0), false);
+    mirror.jump(item, new Cursor(EPOCH, 0), Epoch.NONE);
     Race.during(
         () -> Race.run(this::watchAgainAndAgain, this::watchAgainAndAgain),
         () -> {
