@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import lantern.base.log.Entry;
 import lantern.base.log.LogId;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topics.Page.Part;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,9 @@ public interface AppliedLane {
   /**
    * A topic's last number as of one entry of its lane.
    *
-   * @param isOfEpoch see {@link lantern.base.topic.Topics#hasEventIn}
+   * @param quietSince see {@link lantern.base.topic.Topics#quietSince}
    */
-  record Head(long seq, LogId at, boolean isOfEpoch) {}
+  record Head(long seq, LogId at, Epoch quietSince) {}
 
   /** Committed entries from a position on, as far as they are in memory. Perhaps none. */
   List<Parsed> recent(long fromPosition, int maxBytes);

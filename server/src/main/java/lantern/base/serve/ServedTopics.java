@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,8 @@ public final class ServedTopics implements Topics {
   }
 
   @Override
-  public boolean hasEventIn(Topic topic, Cursor head) {
-    return sources.get(sourceOf(topic)).hasEventIn(topic, head);
+  public Epoch quietSince(Topic topic, Cursor head) {
+    return sources.get(sourceOf(topic)).quietSince(topic, head);
   }
 
   @Override

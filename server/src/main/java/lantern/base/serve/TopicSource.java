@@ -3,6 +3,7 @@ package lantern.base.serve;
 import java.util.Optional;
 import java.util.function.Consumer;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
@@ -36,8 +37,8 @@ public interface TopicSource {
   /** See {@link Topics#head}. */
   Optional<Cursor> head(Topic topic);
 
-  /** See {@link Topics#hasEventIn}. */
-  boolean hasEventIn(Topic topic, Cursor head);
+  /** See {@link Topics#quietSince}. */
+  Epoch quietSince(Topic topic, Cursor head);
 
   /** What reads are judged by. It may outlast {@link #head}, for those who already watch. */
   Optional<KnownHead> known(Topic topic);

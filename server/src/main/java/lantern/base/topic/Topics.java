@@ -15,11 +15,11 @@ public interface Topics {
   Optional<Cursor> head(Topic topic);
 
   /**
-   * Whether the topic is known to have had an event in the epoch of a head that it has had. If not,
-   * all its events may be from earlier epochs.
+   * An earlier epoch than the head's, after which the topic is known to have had no event or reset.
+   * {@link Epoch#NONE} if it has had one in the head's epoch, or may have.
    */
-  default boolean hasEventIn(Topic topic, Cursor head) {
-    return false;
+  default Epoch quietSince(Topic topic, Cursor head) {
+    return Epoch.NONE;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.function.Function;
 import lantern.base.cluster.Region;
 import lantern.base.seal.Seal;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +15,12 @@ public sealed interface Frame {
   /**
    * The next event follows {@code at}, and the replay ends at {@code head}.
    *
-   * @param isEditedInEpoch the topic is known to have had an event in that cursor's epoch
+   * @param quietSince see {@link lantern.base.topic.Topics#quietSince}
    */
-  record Subscribed(Topic topic, Cursor at, long head, boolean isEditedInEpoch) implements Frame {}
+  record Subscribed(Topic topic, Cursor at, long head, Epoch quietSince) implements Frame {}
 
   /** Events were missed for good. The next one follows {@code at}. */
-  record Reset(Topic topic, Cursor at, Reason reason, boolean isEditedInEpoch) implements Frame {}
+  record Reset(Topic topic, Cursor at, Reason reason, Epoch quietSince) implements Frame {}
 
   record Unsubscribed(String topic) implements Frame {
     /** Every page unsubscribes from no topic every few seconds, to prove that it keeps up. */

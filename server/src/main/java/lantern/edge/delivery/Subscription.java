@@ -309,19 +309,17 @@ final class Subscription extends Bag.Member {
   }
 
   private void accept(Cursor head) {
-    answer(
-        new Frame.Subscribed(
-            feed.topic, new Cursor(epoch, seq), head.seq(), isEditedInEpoch(head)));
+    answer(new Frame.Subscribed(feed.topic, new Cursor(epoch, seq), head.seq(), quietSince(head)));
   }
 
   private void reset(Cursor head, Frame.Reason reason) {
     epoch = head.epoch();
     seq = milestoneSeq = head.seq();
-    answer(new Frame.Reset(feed.topic, head, reason, isEditedInEpoch(head)));
+    answer(new Frame.Reset(feed.topic, head, reason, quietSince(head)));
   }
 
-  private boolean isEditedInEpoch(Cursor head) {
-    return session.topics().hasEventIn(feed.topic, head);
+  private Epoch quietSince(Cursor head) {
+    return session.topics().quietSince(feed.topic, head);
   }
 
   private void answer(Frame frame) {

@@ -109,9 +109,9 @@ public sealed interface SliceReply extends SliceMessage {
   /**
    * Answers a watch, in the epoch of the lane's position and as of that position or later.
    *
-   * @param isOfEpoch see {@link Topics#hasEventIn}
+   * @param quietSince see {@link Topics#quietSince}
    */
-  record Head(TopicDigest topic, long seq, boolean isOfEpoch) implements Streamed {}
+  record Head(TopicDigest topic, long seq, Epoch quietSince) implements Streamed {}
 
   /** Answers a watch: the replica has no room for the topic, or cannot answer for it just now. */
   record NoHead(TopicDigest topic) implements Streamed {}
@@ -141,8 +141,10 @@ public sealed interface SliceReply extends SliceMessage {
       case GiveSeals(SealAnswer answer) -> answer.write(out.number(7));
       case Slice(TopicDigest topic, long firstSeq, Part part) ->
           parts.write(part, SliceMessage.write(topic, out.number(0)).number(firstSeq));
-      case Head(TopicDigest topic, long seq, boolean isOfEpoch) ->
-          SliceMessage.write(topic, out.number(1)).number(seq).flag(isOfEpoch);
+      case Head(TopicDigest topic, long seq, Epoch quietSince) -> {
+        SliceMessage.write(topic, out.number(1)).number(seq);
+        if (!quietSince.equals(Epoch.NONE)) out.int64(quietSince.value());
+      }
       case NoHead(TopicDigest topic) -> SliceMessage.write(topic, out.number(2));
       case Position(
               LaneId lane,
@@ -180,7 +182,11 @@ public sealed interface SliceReply extends SliceMessage {
   static SliceReply readFrom(WireReader in, PartCodec parts) {
     return switch (in.kind(8)) {
       case 0 -> new Slice(SliceMessage.readDigest(in), in.count(), parts.read(in));
-      case 1 -> new Head(SliceMessage.readDigest(in), in.count(), in.hasMore() && in.flag());
+      case 1 ->
+          new Head(
+              SliceMessage.readDigest(in),
+              in.count(),
+              in.hasMore() ? new Epoch(in.int64()) : Epoch.NONE);
       case 2 -> new NoHead(SliceMessage.readDigest(in));
       case 3 ->
           new Position(

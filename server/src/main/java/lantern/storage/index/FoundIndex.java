@@ -66,7 +66,7 @@ record FoundIndex(History history, long checkpointedThrough) {
     if (oldest == null) return false;
     var marks = new EpochMarks(checkpoint.heads());
     var start = marks.startOf(oldest, Entry.NONE);
-    marks.add(start, null);
+    if (!start.hasInherited()) marks.add(start, position, null);
     return start.hasInherited() || !start.epoch().equals(committed.epoch());
   }
 

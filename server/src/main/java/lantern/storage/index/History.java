@@ -15,6 +15,7 @@ import lantern.base.batch.TopicDigest;
 import lantern.base.log.Entry;
 import lantern.base.log.LogId;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.storage.replay.Runs;
 import lantern.storage.replay.View;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +147,7 @@ final class History implements AutoCloseable {
     expected.removeIf(mark -> mark.position() == entry.position());
     if (keys != null) keys.advanceTo(entry.clockMillis());
     if (batch != null && keys != null) keys.rememberAll(batch.keys());
-    epochMarks.add(epoch, batch);
+    epochMarks.add(epoch, entry.position(), batch);
     runs.add(entry, batch);
     last = entry;
     appliedThrough = entry.position();
@@ -209,8 +210,17 @@ final class History implements AutoCloseable {
   synchronized Optional<AppliedLane.Head> peek(TopicDigest topic) {
     var seq = isServing() && isInUse() ? heads.peek(topic) : OptionalLong.empty();
     if (seq.isEmpty()) return Optional.empty();
-    boolean isOfEpoch = epochMarks.hasEvent(topic, last.epoch(), seq.getAsLong());
-    return Optional.of(new AppliedLane.Head(seq.getAsLong(), last.logId(), isOfEpoch));
+    return Optional.of(
+        new AppliedLane.Head(seq.getAsLong(), last.logId(), epochMarks.quietSince(topic)));
+  }
+
+  /** See {@link lantern.base.topic.Topics#quietSince}. */
+  Epoch quietSince(TopicDigest topic, Epoch epoch) {
+    if (epochMarks.quietSince(topic).equals(Epoch.NONE)) return Epoch.NONE;
+    // An entry raises its heads before its marks, so only the lock makes such a claim safe.
+    synchronized (this) {
+      return epoch.equals(last.epoch()) ? epochMarks.quietSince(topic) : Epoch.NONE;
+    }
   }
 
   /** Whether {@link #view} needs no read. */

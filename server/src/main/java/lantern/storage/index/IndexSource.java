@@ -12,6 +12,7 @@ import lantern.base.serve.TapQueue;
 import lantern.base.serve.TapQueues;
 import lantern.base.serve.TopicSource;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics.Answer;
 import lantern.base.topic.Topics.Page;
@@ -51,9 +52,10 @@ record IndexSource(
   }
 
   @Override
-  public boolean hasEventIn(Topic topic, Cursor head) {
+  public Epoch quietSince(Topic topic, Cursor head) {
     return laneOf(topic) instanceof Indexer lane
-        && lane.history().epochMarks.hasEvent(TopicDigest.of(topic), head.epoch(), head.seq());
+        ? lane.history().quietSince(TopicDigest.of(topic), head.epoch())
+        : Epoch.NONE;
   }
 
   @Override

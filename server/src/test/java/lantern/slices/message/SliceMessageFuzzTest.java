@@ -61,7 +61,7 @@ class SliceMessageFuzzTest {
             new SliceReply.Status(
                 Fitness.SICK, 3, Map.of(topic.home(), new SliceReply.Home(4, true, true, 0x11))),
             new SliceReply.Position(lane, position, OptionalLong.of(-4), true, 5),
-            new SliceReply.Head(digest, 7, true),
+            new SliceReply.Head(digest, 7, new Epoch(-3)),
             new SliceReply.Slice(digest, 8, part),
             new SliceReply.Paged(1, new Page.Packed(8, List.of(part, part), cursor)),
             new SliceReply.Outcomes(1, List.of(new Outcome.Stored(cursor, true))))

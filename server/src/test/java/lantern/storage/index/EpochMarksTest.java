@@ -1,5 +1,6 @@
 package lantern.storage.index;
 
+import static lantern.base.topic.Epoch.NONE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
@@ -8,8 +9,11 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lantern.base.batch.TopicDigest;
+import lantern.base.log.Entry;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,27 +36,56 @@ class EpochMarksTest {
 
   @ParameterizedTest
   @EnumSource
-  void aTopicHasAnEventInAnEpochOnlyOnceItIsEditedInIt(Pause pause) {
+  void aTopicIsQuietSinceTheEpochOfItsLastEdit(Pause pause) {
     try (var rig = new IndexRig(folder, pause == Pause.RESTART_WITH_THE_HEADS_ON_DISK ? 2 : 1000)) {
       rig.publish(QUIET, "1");
       rig.publish(EDITED, "1");
-      assertEquals(List.of(QUIET, EDITED), editedAfter(pause, rig));
+      var first = rig.epoch;
+      var second = Epoch.dated(Long.MAX_VALUE, Long.MAX_VALUE - 1);
+      assertEquals(List.of(NONE, NONE, NONE), quietSinceAfter(pause, rig));
 
-      rig.epoch = new Epoch(8);
+      rig.epoch = second;
       rig.commit(List.of());
-      assertEquals(List.of(), editedAfter(pause, rig));
+      assertEquals(List.of(first, first, first), quietSinceAfter(pause, rig));
 
       rig.publish(EDITED, "2");
       rig.publish(NEW, "1");
-      assertEquals(List.of(EDITED, NEW), editedAfter(pause, rig));
+      assertEquals(List.of(first, NONE, NONE), quietSinceAfter(pause, rig));
 
       rig.epoch = new Epoch(9);
       rig.publish(NEW, "2");
-      assertEquals(List.of(NEW), editedAfter(pause, rig));
+      assertEquals(List.of(first, second, NONE), quietSinceAfter(pause, rig));
     }
   }
 
-  private static List<Topic> editedAfter(Pause pause, IndexRig rig) {
+  @Test
+  void noTopicIsQuietInAnEpochOfWhichAnOlderReleaseAppliedAnEntry() {
+    try (var rig = new IndexRig(folder, 1000)) {
+      var heads = new TopicHeads();
+      var first = rig.publish(EDITED, "1");
+      rig.epoch = new Epoch(8);
+      assertEquals(first.epoch(), quietSinceAfterStartOn(heads, first, rig.commit(List.of())));
+
+      rig.publish(EDITED, "2");
+      var upgraded = rig.commit(List.of());
+      assertEquals(NONE, quietSinceAfterStartOn(heads, upgraded));
+
+      rig.epoch = new Epoch(9);
+      assertEquals(new Epoch(8), quietSinceAfterStartOn(heads, upgraded, rig.commit(List.of())));
+    }
+  }
+
+  private static Epoch quietSinceAfterStartOn(TopicHeads heads, Entry... entries) {
+    var marks = new EpochMarks(heads);
+    var previous = Entry.NONE;
+    for (var entry : entries) {
+      marks.add(marks.startOf(entry, previous), entry.position(), null);
+      previous = entry;
+    }
+    return marks.quietSince(TopicDigest.of(EDITED));
+  }
+
+  private static List<Epoch> quietSinceAfter(Pause pause, IndexRig rig) {
     switch (pause) {
       case NONE, RESTART -> {}
       case RESTART_WITH_STORED_RUNS -> {
@@ -63,12 +96,12 @@ class EpochMarksTest {
       case RESTART_WITH_THE_LOG_TRIMMED, RESTART_WITH_THE_HEADS_ON_DISK -> rig.expireAll();
     }
     if (pause != Pause.NONE) rig.restart();
-    return Stream.of(QUIET, EDITED, NEW).filter(topic -> isEdited(rig, topic)).toList();
+    return Stream.of(QUIET, EDITED, NEW).map(topic -> quietSince(rig, topic)).toList();
   }
 
-  private static boolean isEdited(IndexRig rig, Topic topic) {
+  private static Epoch quietSince(IndexRig rig, Topic topic) {
     var fetched = new Semaphore(0);
     while (!rig.topics().fetch(topic, fetched::release)) fetched.acquireUninterruptibly();
-    return rig.topics().hasEventIn(topic, rig.topics().head(topic).orElseThrow());
+    return rig.topics().quietSince(topic, rig.topics().head(topic).orElseThrow());
   }
 }

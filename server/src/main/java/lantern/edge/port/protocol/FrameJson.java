@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import lantern.base.cluster.Region;
 import lantern.base.seal.Seal;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
@@ -39,10 +40,10 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
     return switch (frame) {
       case Frame.Published published ->
           new FrameJson(published.opening(FrameJson::opening), published.seq(), published.data());
-      case Frame.Subscribed(Topic topic, Cursor at, long head, boolean isEdited) ->
-          noting(isEdited, positioned("subscribed", topic, at).member("head", head));
-      case Frame.Reset(Topic topic, Cursor at, Frame.Reason reason, boolean isEdited) ->
-          noting(isEdited, positioned("reset", topic, at).member("reason", reason));
+      case Frame.Subscribed(Topic topic, Cursor at, long head, Epoch quietSince) ->
+          noting(quietSince, topic, positioned("subscribed", topic, at).member("head", head));
+      case Frame.Reset(Topic topic, Cursor at, Frame.Reason reason, Epoch quietSince) ->
+          noting(quietSince, topic, positioned("reset", topic, at).member("reason", reason));
       case Frame.Unsubscribed(String topic) -> topic.isEmpty() ? ROUND_TRIP : unsubscribed(topic);
       case Frame.Status(Region home, Frame.State state, OptionalLong lagMillis) ->
           lagMillis.isPresent()
@@ -117,8 +118,9 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
         .member("seq", at.seq());
   }
 
-  private static FrameJson noting(boolean isEditedInEpoch, JsonWriter json) {
-    return withoutData(isEditedInEpoch ? json.member("edited_in_epoch", true) : json);
+  private static FrameJson noting(Epoch quietSince, Topic topic, JsonWriter json) {
+    if (quietSince.equals(Epoch.NONE)) return withoutData(json);
+    return withoutData(json.member("quiet_since", quietSince.renamedFor(topic).toString()));
   }
 
   private static JsonWriter typed(String type) {
