@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.util.List;
 import lantern.base.admission.Outcome;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.Start;
 import lantern.sim.Machine;
@@ -28,43 +29,52 @@ class EditedInEpochTest {
   private final Topic edited = Topic.parse("lisbon/edited").orElseThrow();
 
   @Test
-  void everyReplicaAndGatewaySaysWhichTopicsWereEditedSinceARestore() {
+  void everyReplicaAndGatewaySaysInWhichEpochATopicWasLastEdited() {
     world.topology.regions().forEach(world::addGateway);
     world.runFor(ofSeconds(3));
-    List.of(quiet, edited).forEach(this::store);
+    var quietFirst = store(quiet);
+    var first = store(edited);
     // This gateway watches both throughout, and the other asks afresh each time.
     world.view(List.of(quiet, edited), List.of(world.gateways.getLast()));
-    assertEveryHostSays(quiet, true);
+    assertEveryHostSays(quiet, Epoch.NONE);
 
-    world.judge.excuseLoss(quiet.home());
-    home.forEach(Machine::kill);
-    home.forEach(it -> it.restore(it.snapshot()));
-    world.settle();
-    assertEveryHostSays(edited, false);
+    restore();
+    assertEveryHostSays(edited, first);
 
-    store(edited);
-    assertEveryHostSays(edited, true);
-    assertEveryHostSays(quiet, false);
+    var second = store(edited);
+    assertEveryHostSays(edited, Epoch.NONE);
+    assertEveryHostSays(quiet, quietFirst);
+
+    restore();
+    assertEveryHostSays(edited, second);
 
     world.runFor(ofMinutes(2));
     home.getLast().kill().wipe();
     world.settle();
     world.machines.forEach(Machine::cutPower);
     world.settle();
-    assertEveryHostSays(edited, true);
-    assertEveryHostSays(quiet, false);
+    assertEveryHostSays(edited, second);
+    assertEveryHostSays(quiet, quietFirst);
   }
 
-  private void store(Topic topic) {
-    assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic));
+  private void restore() {
+    world.judge.excuseLoss(quiet.home());
+    home.forEach(Machine::kill);
+    home.forEach(it -> it.restore(it.snapshot()));
+    world.settle();
   }
 
-  private void assertEveryHostSays(Topic topic, boolean isEdited) {
+  private Epoch store(Topic topic) {
+    var outcome = world.publish(home.getFirst(), topic);
+    return assertInstanceOf(Outcome.Stored.class, outcome).cursor().epoch();
+  }
+
+  private void assertEveryHostSays(Topic topic, Epoch quietSince) {
     world.runFor(ofSeconds(5));
     for (var host : world.hosts()) {
       var visitor = new Visitor(host).ask(topic, new Start.Latest());
       assertEquals("SUBSCRIBED", visitor.awaitAnswer().kind());
-      assertEquals(isEdited, visitor.isEditedInEpoch, topic + " on " + host);
+      assertEquals(quietSince, visitor.quietSince, topic + " on " + host);
     }
   }
 }
