@@ -58,7 +58,7 @@ public final class Instance extends Program {
   Instance(Machine machine) throws IOException {
     super(machine);
     this.machine = machine;
-    this.topology = machine.file();
+    this.topology = machine.file().copy();
     this.socket = new DatagramSocket(world, this);
     world.acting = machine;
     var workers = new SteppedWorkers(this);
@@ -79,17 +79,13 @@ public final class Instance extends Program {
       throw refusal;
     }
     this.topics = new ServedTopics(this::nowNanos, indexes.topics());
-    for (var id : topology.lanes()) {
-      machine.logs.put(id, new WatchedLog(machine, id, disk.log(id)));
-      lanes.add(new Lane(id, machine.logs.get(id), indexes.of(id)));
-    }
     this.replica =
         new Replica(
             machine.id,
             topology,
             disk.column(),
             world.settings.retention(),
-            lanes,
+            this::open,
             new Levels(release, disk.floor()),
             (peer, service) -> world.wires.dial(this, peer, service),
             socket,
@@ -106,6 +102,12 @@ public final class Instance extends Program {
     }
     noteDisk();
     workers.isOpen = true;
+  }
+
+  private Lane open(LaneId id) {
+    machine.logs.put(id, new WatchedLog(machine, id, disk.log(id)));
+    lanes.add(new Lane(id, machine.logs.get(id), indexes.of(id)));
+    return lanes.getLast();
   }
 
   @Override

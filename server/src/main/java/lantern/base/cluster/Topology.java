@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,6 +64,7 @@ public final class Topology {
   private final Layout layout;
   private volatile Listing listing;
   private int version;
+  private final CopyOnWriteArrayList<Region> regionsView = new CopyOnWriteArrayList<>();
 
   public Topology(SequencedMap<Region, List<ReplicaId>> replicas, int lanesPerHome) {
     this(replicas, lanesPerHome, Layout.DEFAULT);
@@ -88,6 +90,8 @@ public final class Topology {
           lanes.addAll(lanesByHome.computeIfAbsent(region, _ -> newLanes(region, lanesPerHome)));
         });
     var regions = List.copyOf(listed.keySet());
+    regionsView.addAllAbsent(regions);
+    regionsView.retainAll(regions);
     return new Listing(
         regions, List.copyOf(lanes), new HashSet<>(regions), all, replicas, regionOf, lanesByHome);
   }
@@ -136,6 +140,11 @@ public final class Topology {
 
   public List<Region> regions() {
     return listing.regions;
+  }
+
+  /** The same in any order, as a list that changes with the topology. Any thread may iterate it. */
+  public List<Region> regionsView() {
+    return Collections.unmodifiableList(regionsView);
   }
 
   public boolean has(Region region) {

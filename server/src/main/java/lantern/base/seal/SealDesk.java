@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import lantern.base.cluster.CopyOnWriteMap;
 import lantern.base.cluster.Region;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +37,17 @@ public final class SealDesk {
   /** Since the process started. */
   public record SealCounts(long shown, Map<Verdict, Long> judged) {}
 
-  private final Map<Region, HomeSeals> homes = new HashMap<>();
+  private final Map<Region, HomeSeals> homes = new CopyOnWriteMap<>();
   private final LongAdder shown = new LongAdder();
   private final Map<Verdict, LongAdder> judged = new EnumMap<>(Verdict.class);
 
   public SealDesk(List<Region> regions) {
-    regions.forEach(home -> homes.put(home, new HomeSeals(home)));
+    add(regions);
     for (var verdict : Verdict.values()) judged.put(verdict, new LongAdder());
+  }
+
+  public void add(List<Region> regions) {
+    regions.forEach(home -> homes.computeIfAbsent(home, HomeSeals::new));
   }
 
   /** The home must exist. */

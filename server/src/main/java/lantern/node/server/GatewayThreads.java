@@ -3,9 +3,11 @@ package lantern.node.server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import lantern.base.access.PeerTls;
 import lantern.base.admission.InFlight;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.HeapPlan.Budget;
@@ -48,27 +50,28 @@ final class GatewayThreads {
       InFlight publishBytes) {
     // Each thread reads every batch, so more of them cost more when all is calm.
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
-    var source =
-        new SliceService.Source(
-            config.topology(),
-            indexes::applied,
-            () -> indexes.packedReader(() -> pageBudgetBytes),
-            new WatchLimit(plan.bytes(Budget.WATCHED_TOPICS) / TOPIC_BYTES),
-            plan.bytes(Budget.SERVED_READS) / 4 / CHORE_BYTES / count,
-            replica,
-            publishBytes.bound(replica)::publish,
-            replica::canPublish,
-            replica::fitness,
-            () ->
-                new Electorate(
-                    config.topology().neighbours(self).size() + 1,
-                    replica.voters(),
-                    replica.epoch()),
-            replica::serves,
-            this::countConsumers,
-            isAny -> noteConsumersOfAll(isAny, replica),
-            replica::dispute,
-            replica.seals());
+    var watches = new WatchLimit(plan.bytes(Budget.WATCHED_TOPICS) / TOPIC_BYTES);
+    var publisher = publishBytes.bound(replica);
+    Function<Topology, SliceService.Source> source =
+        topology ->
+            new SliceService.Source(
+                topology,
+                indexes::applied,
+                () -> indexes.packedReader(() -> pageBudgetBytes),
+                watches,
+                plan.bytes(Budget.SERVED_READS) / 4 / CHORE_BYTES / count,
+                replica,
+                publisher::publish,
+                replica::canPublish,
+                replica::fitness,
+                () ->
+                    new Electorate(
+                        topology.neighbours(self).size() + 1, replica.voters(), replica.epoch()),
+                replica::serves,
+                this::countConsumers,
+                isAny -> noteConsumersOfAll(isAny, replica),
+                replica::dispute,
+                replica.seals());
     for (int i = 0; i < count; i++) {
       threads.add(
           new LinkThread<>(
@@ -77,10 +80,15 @@ final class GatewayThreads {
               self,
               tls,
               AddressBook.none(),
-              (_, wake) -> new SliceService(source, wake, System.nanoTime())));
+              (topology, _, wake) ->
+                  new SliceService(source.apply(topology), wake, System.nanoTime())));
     }
     threads.forEach(thread -> indexes.whenApplied(thread.core::noteApplied));
     threads.forEach(LinkThread::start);
+  }
+
+  void adopt(Config config) {
+    threads.forEach(thread -> thread.adopt(config));
   }
 
   List<PeerNetwork> networks() {

@@ -5,11 +5,11 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import lantern.base.access.PeerTls;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.HeapPlan.Budget;
@@ -29,13 +29,18 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
   /** Over half a second of the slices for 15,000 viewers at the full load. */
   private static final int WINDOW_BYTES = 2 << 20;
 
+  interface NewCore<E> {
+    E apply(Topology topology, Network network, Runnable wake);
+  }
+
   final PeerNetwork network;
   final E core;
   final LongAdder receivedBytes = new LongAdder();
   private final CoreThread thread;
+  private final Topology topology;
 
   /**
-   * @param newCore is given the network, and a way to ask for a turn
+   * @param newCore is given the thread's topology and network, and a way to ask for a turn
    */
   LinkThread(
       String name,
@@ -43,10 +48,11 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
       ReplicaId self,
       Optional<PeerTls> tls,
       AddressBook book,
-      BiFunction<Network, Runnable, E> newCore) {
+      NewCore<E> newCore) {
     this.thread = new CoreThread(name);
     this.network = new PeerNetwork(thread.loop(), config, self, tls, book, this);
-    this.core = newCore.apply(network, thread::wake);
+    this.topology = config.topology();
+    this.core = newCore.apply(topology, network, thread::wake);
   }
 
   /** The end that takes slices. */
@@ -64,16 +70,28 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
         self,
         tls,
         book,
-        (network, wake) ->
+        (topology, network, wake) ->
             newCore.apply(
                 new Upstream.Parts(
-                    config.topology(),
+                    topology,
                     network,
                     maxTopics,
                     WINDOW_BYTES,
                     plan.bytes(Budget.MIRRORED_PAGES),
                     wake,
                     new SplittableRandom())));
+  }
+
+  /** Waits for the thread. */
+  void adopt(Config config) {
+    network.adopt(config);
+    thread
+        .ask(
+            nowNanos -> {
+              topology.become(config.topology(), nowNanos);
+              return config;
+            })
+        .join();
   }
 
   void start() {

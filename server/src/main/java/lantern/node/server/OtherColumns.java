@@ -38,6 +38,10 @@ final class OtherColumns {
     return Optional.of(new OtherColumns(links));
   }
 
+  void adopt(Config config) {
+    links.adopt(config);
+  }
+
   Upstream upstream() {
     return links.core;
   }

@@ -55,6 +55,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   private static final System.Logger LOG = System.getLogger(RunningReplica.class.getName());
   private static final long SHOW_EVERY_NANOS = MILLISECONDS.toNanos(15);
   private static final Standing NEVER_HEARD = new Standing(OptionalLong.empty(), false);
+  private static final Standing REMOVED = new Standing(OptionalLong.empty(), true);
 
   private final CoreThread core;
   private final Topology topology;
@@ -89,10 +90,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     this.indexes = indexes;
     this.others = others;
     this.network = new PeerNetwork(core.loop(), config, self, tls, book, new Inbox());
-    var lanes =
-        topology.lanes().stream().map(id -> new Lane(id, disk.log(id), indexes.of(id))).toList();
-    var retention =
-        new Retention.Policy(config.retention().plus(Delivery.JUDGES_WITHIN), config.maxHold());
+
     var levels = new Levels(Levels.Release.THIS, disk.floor());
     RandomGenerator random = new SecureRandom();
     this.replica =
@@ -100,8 +98,8 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             self,
             topology,
             disk.column(),
-            retention,
-            lanes,
+            policyOf(config),
+            id -> new Lane(id, disk.log(id), indexes.of(id)),
             levels,
             network,
             network,
@@ -110,6 +108,27 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             random,
             System::currentTimeMillis,
             System.nanoTime());
+  }
+
+  private static Retention.Policy policyOf(Config config) {
+    return new Retention.Policy(config.retention().plus(Delivery.JUDGES_WITHIN), config.maxHold());
+  }
+
+  /** Waits for the core. The disk and the indexes must have every lane of the config by now. */
+  void adopt(Config config) {
+    network.adopt(config);
+    core.ask(
+            nowNanos -> {
+              replica.adopt(policyOf(config));
+              topology.become(config.topology(), nowNanos);
+              return config;
+            })
+        .join();
+  }
+
+  /** Waits for the core. */
+  Set<ReplicaId> allVoters() {
+    return core.ask(_ -> replica.allVoters()).join();
   }
 
   void start(InetSocketAddress peerAddress, List<PeerNetwork> forGateways) throws IOException {
@@ -169,7 +188,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
 
   @Override
   public Standing of(Region home) {
-    return standings.getOrDefault(home, NEVER_HEARD);
+    return standings.getOrDefault(home, topology.has(home) ? NEVER_HEARD : REMOVED);
   }
 
   @Override
