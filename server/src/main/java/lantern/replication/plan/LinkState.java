@@ -16,4 +16,14 @@ record LinkState(
   LinkState at(long nanos) {
     return new LinkState(region, nanos, survey, known, plan);
   }
+
+  /** Less all that names any other region. */
+  LinkState among(List<Region> regions) {
+    return new LinkState(
+        region,
+        atNanos,
+        survey.among(regions),
+        known.stream().filter(regions::contains).toList(),
+        plan == null ? null : plan.among(regions));
+  }
 }

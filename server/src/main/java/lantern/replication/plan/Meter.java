@@ -31,10 +31,14 @@ final class Meter {
   private long readAtNanos;
 
   Meter(Region own, Topology topology, Wan wan, long nowNanos) {
-    for (var region : topology.regions()) {
-      if (region.equals(own)) continue;
-      links.put(region, topology.replicas(region).stream().map(wan::link).toList());
-    }
+    topology.follow(
+        () -> {
+          links.clear();
+          for (var region : topology.regions()) {
+            if (region.equals(own)) continue;
+            links.put(region, topology.replicas(region).stream().map(wan::link).toList());
+          }
+        });
     this.readAtNanos = nowNanos;
   }
 

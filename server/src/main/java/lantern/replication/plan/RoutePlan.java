@@ -29,4 +29,20 @@ public record RoutePlan(List<Route> routes, List<Bottleneck> bottlenecks, List<L
    */
   public record Bottleneck(
       Region from, @Nullable Region to, long capacity, long load, boolean full) {}
+
+  /** Less all that names any other region. */
+  RoutePlan among(List<Region> regions) {
+    return new RoutePlan(
+        routes.stream()
+            .filter(
+                it ->
+                    regions.containsAll(List.of(it.lane.home(), it.region, it.present, it.advised)))
+            .toList(),
+        bottlenecks.stream()
+            .filter(it -> regions.contains(it.from) && (it.to == null || regions.contains(it.to)))
+            .toList(),
+        probes.stream()
+            .filter(it -> regions.contains(it.from()) && regions.contains(it.to()))
+            .toList());
+  }
 }

@@ -67,6 +67,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private @Nullable Planner planner;
   private RoutePlan plan = RoutePlan.NONE;
   private List<Region> heard = List.of();
+  private List<Region> regions = List.of();
   private boolean hasPlan;
   private long planAtNanos;
   private long surveyedAtNanos;
@@ -87,6 +88,18 @@ public final class Routing implements Endpoint, Wan.Listener {
         surveyedAtNanos = floodedAtNanos = floodedAllAtNanos = toldAtNanos = nowNanos;
     wan.listen(Wan.User.PLAN, this);
     neighbours.deliverTo(this);
+    topology.follow(this::relist);
+  }
+
+  /** A new planner starts from the last plan, so the routes among the regions that stay do too. */
+  private void relist() {
+    if (regions.equals(topology.regions())) return;
+    regions = topology.regions();
+    planner = null;
+    plan = plan.among(regions);
+    surveys.replaceAll((_, it) -> new Dated(it.survey.among(regions), it.atNanos));
+    states.keySet().retainAll(regions);
+    states.replaceAll((_, it) -> it.among(regions));
   }
 
   /** Counts some of a lane's bytes, which have come from another region. */
@@ -196,7 +209,8 @@ public final class Routing implements Endpoint, Wan.Listener {
   private void survey(Supplier<Map<LaneId, LaneFeed>> feeds, long nowNanos) {
     var pulled = feeds.get();
     long shedRate = wan.egress().isShedding() ? Survey.homeRate(pulled) : 0;
-    var survey = new Survey(meter.read(nowNanos), pulled, shedRate, prober.delayMicros());
+    var survey =
+        new Survey(meter.read(nowNanos), pulled, shedRate, prober.delayMicros()).among(regions);
     heard = List.copyOf(survey.inflows().keySet());
     if (!isDue(lacksOwnSurvey() || survey.isCongested(), surveyedAtNanos, nowNanos)) return;
     surveyedAtNanos = nowNanos;

@@ -57,4 +57,14 @@ record Survey(
     var inflow = inflows.get(from);
     return inflow != null && inflow.queueMillis() < LOSSY_MILLIS;
   }
+
+  /** Less all that names any other region. */
+  Survey among(List<Region> regions) {
+    var keptInflows = new LinkedHashMap<>(inflows);
+    keptInflows.keySet().retainAll(regions);
+    var keptFeeds = new LinkedHashMap<>(feeds);
+    keptFeeds.keySet().removeIf(lane -> !regions.contains(lane.home()));
+    keptFeeds.values().removeIf(feed -> !regions.contains(feed.parent()));
+    return new Survey(keptInflows, keptFeeds, shedRate, probeMicros);
+  }
 }

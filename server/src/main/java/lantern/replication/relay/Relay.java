@@ -67,8 +67,8 @@ public final class Relay implements Endpoint, Wan.Listener {
   private final Map<Integer, LaneRelay> byKey = new HashMap<>();
   private final List<LaneRelay> lanes = new ArrayList<>();
   private final Map<Region, RelayCounters> tallies = new LinkedHashMap<>();
-  private final List<News> news = new ArrayList<>();
-  private final List<LaneRelay> homeLanes;
+  private final Map<Region, News> news = new LinkedHashMap<>();
+  private List<LaneRelay> homeLanes = List.of();
 
   /** The lanes that have had input since the last turn. Most turns then touch none. */
   private final Set<LaneRelay> stirred = new LinkedHashSet<>();
@@ -113,17 +113,35 @@ public final class Relay implements Endpoint, Wan.Listener {
             new Encoder<>(RelayCodec::write));
     this.tickAtNanos = nowNanos;
     this.spreadAtNanos = nowNanos;
+    topology.follow(atNanos -> relist(lanes, atNanos), nowNanos);
+    wan.listen(Wan.User.RELAY, this);
+  }
+
+  private void relist(Map<LaneId, Lane> logs, long nowNanos) {
+    var topology = context.topology();
+    for (var lane : lanes) if (!topology.has(lane.localLane().id().home())) drop(lane, nowNanos);
+    lanes.clear();
     for (var id : topology.lanes()) {
       var tally = tallies.computeIfAbsent(id.home(), _ -> new RelayCounters());
-      byId.put(id, new LaneRelay(context, Objects.requireNonNull(lanes.get(id)), tally, nowNanos));
+      var log = Objects.requireNonNull(logs.get(id));
+      lanes.add(byId.computeIfAbsent(id, _ -> new LaneRelay(context, log, tally, nowNanos)));
     }
-    this.lanes.addAll(byId.values());
     byId.forEach((id, lane) -> byKey.put(WanCodec.keyOf(id), lane));
     check(byKey.size() == byId.size(), "each lane has a key of its own");
-    wan.listen(Wan.User.RELAY, this);
-    tallies.remove(region);
-    this.homeLanes = topology.lanes(region).stream().map(this::lane).toList();
-    for (var other : tallies.keySet()) news.add(new News(other, homeLanes, home, nowNanos));
+    tallies.keySet().removeIf(home -> home.equals(context.region()) || !topology.has(home));
+    homeLanes = topology.lanes(context.region()).stream().map(this::lane).toList();
+    news.keySet().retainAll(tallies.keySet());
+    for (var other : tallies.keySet()) {
+      news.computeIfAbsent(other, _ -> new News(other, homeLanes, context.home(), nowNanos));
+    }
+  }
+
+  private void drop(LaneRelay lane, long nowNanos) {
+    lane.intake().stop(nowNanos);
+    byId.values().remove(lane);
+    byKey.values().remove(lane);
+    stirred.remove(lane);
+    spreading.remove(lane);
   }
 
   @Override
@@ -301,7 +319,8 @@ public final class Relay implements Endpoint, Wan.Listener {
   private void receive(Link link, RelayMessage.OfLane message, long nowNanos) {
     var lane = byId.get(message.lane());
     if (lane == null) {
-      link.close();
+      // A neighbour's file may list more homes for a while, and its link carries publishes too.
+      if (context.wan().isOfOtherRegion(link.peer())) link.close();
       return;
     }
     lane.receive(link, message, nowNanos);
@@ -337,7 +356,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     stirred.addAll(lanes);
     neighbourhood.health().setLanesPulled((int) lanes.stream().filter(LaneRelay::pullsIn).count());
     if (!news.isEmpty()) context.routing().tick(designated(), () -> feeds(nowNanos), nowNanos);
-    for (var region : news) region.tick(nowNanos);
+    for (var region : news.values()) region.tick(nowNanos);
     context.home().noteOwnRoom(new RegionRoom(neighbourhood.areMostDisksShort(), false));
     neighbourhood.sendStatusIfDue(
         () -> lanes.stream().filter(LaneRelay::isKept).map(lane -> lane.status(nowNanos)).toList(),

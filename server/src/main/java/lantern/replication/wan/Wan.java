@@ -51,6 +51,10 @@ public final class Wan {
   private final Datagrams datagrams;
   private final RandomGenerator random;
   private final Map<ReplicaId, WanLink> links = new LinkedHashMap<>();
+
+  /** Its users find that a link to a replica that has left is silent, and give it up as usual. */
+  private final Map<ReplicaId, WanLink> everListed = new HashMap<>();
+
   private final List<Listener> listeners = new ArrayList<>();
 
   /** The links that may have something to send or to deliver. */
@@ -80,10 +84,18 @@ public final class Wan {
     this.egress = new Egress(links.values(), nowNanos);
     this.tickAtNanos = nowNanos;
     for (var _ : User.values()) listeners.add((_, _, _, _) -> {});
+    topology.follow(atNanos -> relist(self, topology, atNanos), nowNanos);
+  }
+
+  private void relist(ReplicaId self, Topology topology, long nowNanos) {
+    links.clear();
     for (var region : topology.regions()) {
       if (region.equals(topology.regionOf(self))) continue;
       for (var peer : topology.replicas(region)) {
-        links.put(peer, new WanLink(this, peer, region, datagrams, nowNanos - RETRY_NANOS));
+        links.put(
+            peer,
+            everListed.computeIfAbsent(
+                peer, _ -> new WanLink(this, peer, region, datagrams, nowNanos - RETRY_NANOS)));
       }
     }
   }
@@ -93,11 +105,11 @@ public final class Wan {
   }
 
   public WanLink link(ReplicaId ofAnotherRegion) {
-    return Objects.requireNonNull(links.get(ofAnotherRegion));
+    return Objects.requireNonNull(everListed.get(ofAnotherRegion));
   }
 
   public boolean isOfOtherRegion(ReplicaId id) {
-    return links.containsKey(id);
+    return everListed.containsKey(id);
   }
 
   public Egress egress() {

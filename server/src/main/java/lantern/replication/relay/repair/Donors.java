@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Queue;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.replication.relay.state.Peers;
 import lantern.replication.relay.state.RelayContext;
 
@@ -20,7 +21,8 @@ import lantern.replication.relay.state.RelayContext;
 final class Donors {
   private final RelayContext context;
   private final LaneId lane;
-  private final List<ReplicaId> neighbours;
+  private final Topology.Changes changes;
+  private final List<ReplicaId> neighbours = new ArrayList<>();
 
   /** Those of other regions. The last one that helped comes first. */
   private final List<ReplicaId> remote = new ArrayList<>();
@@ -30,8 +32,16 @@ final class Donors {
   Donors(RelayContext context, LaneId lane) {
     this.context = context;
     this.lane = lane;
+    this.changes = context.topology().changes();
+    relist();
+  }
+
+  private void relist() {
     var topology = context.topology();
-    neighbours = new ArrayList<>(topology.preferenceOrder(context.region(), lane).reversed());
+    remote.clear();
+    untried.clear();
+    neighbours.clear();
+    neighbours.addAll(topology.preferenceOrder(context.region(), lane).reversed());
     neighbours.remove(context.self());
     var turns = new HashMap<ReplicaId, Integer>();
     for (var region : topology.regions()) {
@@ -45,6 +55,7 @@ final class Donors {
 
   /** After the last it starts again. Empty if there is nobody to ask, or it is too soon to know. */
   Optional<ReplicaId> next() {
+    if (changes.take()) relist();
     var neighbourhood = context.neighbourhood();
     if (untried.isEmpty() && neighbourhood.isSettled()) {
       var keepers = Peers.of(context.self(), lane, neighbourhood.heard());
@@ -56,6 +67,7 @@ final class Donors {
 
   /** The same, passing over the neighbours. */
   Optional<ReplicaId> nextRemote() {
+    if (changes.take()) relist();
     untried.removeAll(neighbours);
     if (untried.isEmpty()) untried.addAll(remote);
     return Optional.ofNullable(untried.poll());

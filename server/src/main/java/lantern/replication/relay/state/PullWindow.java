@@ -13,12 +13,16 @@ public final class PullWindow {
     private static final long MIN_LANE_BYTES = 64 << 10;
 
     private final long sizeBytes;
-    private final long laneBytes;
+    private long laneBytes;
     private long lentBytes;
 
     public Reserve(long sizeBytes, long laneBytes) {
       this.sizeBytes = sizeBytes;
-      this.laneBytes = Math.max(MIN_LANE_BYTES, laneBytes);
+      setLaneBytes(laneBytes);
+    }
+
+    public void setLaneBytes(long bytes) {
+      laneBytes = Math.max(MIN_LANE_BYTES, bytes);
     }
 
     /** Behind a hung disk every lane's window fills, so each is held to its part of a budget. */
@@ -41,7 +45,6 @@ public final class PullWindow {
 
   private final Reserve reserve;
   private final long fullShareBytes;
-  private final long shareBytes;
   private long loanBytes;
 
   public PullWindow(RelayContext context) {
@@ -49,11 +52,14 @@ public final class PullWindow {
     long share = BUDGET_BYTES * topology.replicas(context.region()).size() / foreignLanes(topology);
     this.reserve = context.reserve();
     this.fullShareBytes = Math.clamp(share, MIN_SHARE_BYTES, MAX_SHARE_BYTES);
-    this.shareBytes = reserve.fitInHeap(fullShareBytes);
+  }
+
+  private long shareBytes() {
+    return reserve.fitInHeap(fullShareBytes);
   }
 
   public long bytes() {
-    return shareBytes + loanBytes;
+    return shareBytes() + loanBytes;
   }
 
   /**
@@ -71,11 +77,12 @@ public final class PullWindow {
 
   /** Call it whenever the lane is tended. */
   public void fit(long bytesPerRoundTrip, long heldBytes) {
-    long inUseBytes = Math.min(loanBytes, heldBytes - shareBytes);
+    long inUseBytes = Math.min(loanBytes, heldBytes - shareBytes());
     long keptBytes = Math.max(inUseBytes, loanBytes - Math.ceilDiv(loanBytes, REPAID_PART));
     long freeBytes = reserve.sizeBytes - reserve.lentBytes;
     borrow(
-        Math.clamp(ROUND_TRIPS * bytesPerRoundTrip - shareBytes, keptBytes, loanBytes + freeBytes));
+        Math.clamp(
+            ROUND_TRIPS * bytesPerRoundTrip - shareBytes(), keptBytes, loanBytes + freeBytes));
   }
 
   public void repay() {
