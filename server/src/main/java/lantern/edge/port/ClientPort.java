@@ -102,7 +102,7 @@ public final class ClientPort implements AutoCloseable {
     this.limits = limits;
     this.seals = parts.seals();
     this.admission = new ClientAdmission(limits, parts.ready(), parts.meters());
-    this.screen = new Screen(admission, parts.access(), parts.topology().regions());
+    this.screen = new Screen(admission, parts.access(), parts.topology().regionsView());
     this.spill = new SpillFile(parts.spillFile(), limits.spillQueueBytes(), parts.diskHasRoom());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

@@ -90,7 +90,7 @@ public final class Publishes {
       ScheduledExecutorService loop,
       boolean isForPublishers) {
     this.names = new TopicNames(topology);
-    this.homes = topology.regions();
+    this.homes = topology.regionsView();
     this.admission = admission;
     this.loop = loop;
     this.wallClock = wallClock;
