@@ -24,11 +24,15 @@ final class CertifiedPeers implements PeerTls {
   private static final int IP_ADDRESS = 7;
 
   private final Supplier<TlsContexts.ForPeers> contexts;
-  private final Map<ReplicaId, String> peerHosts;
+  private volatile Map<ReplicaId, String> peerHosts = Map.of();
 
   CertifiedPeers(Supplier<TlsContexts.ForPeers> contexts, List<Config.Replica> replicas) {
     this.contexts = contexts;
-    this.peerHosts =
+    list(replicas);
+  }
+
+  void list(List<Config.Replica> replicas) {
+    peerHosts =
         replicas.stream()
             .collect(toUnmodifiableMap(Config.Replica::id, r -> r.peer().getHostString()));
   }

@@ -28,6 +28,7 @@ public final class Security implements AutoCloseable {
   private final Access access;
   private final Optional<Supplier<SslContext>> clientTls;
   private final Optional<PeerTls> peerTls;
+  private volatile List<Config.Replica> replicas;
 
   // Two threads, so that a slow key server does not hold up the files.
   private final ScheduledExecutorService refresher =
@@ -40,7 +41,8 @@ public final class Security implements AutoCloseable {
             .<Access>map(auth -> new Tokens(tokenKeys(auth.keys(), clock), auth.parties(), clock))
             .orElse(Access.OFF);
     clientTls = config.clientTls().map(this::followClientTls);
-    peerTls = config.peerTls().map(tls -> followPeerTls(tls, self, config.replicas()));
+    replicas = config.replicas();
+    peerTls = config.peerTls().map(tls -> followPeerTls(tls, self));
   }
 
   /** Throws {@link lantern.base.config.ConfigException} if a key file is missing or wrong. */
@@ -61,6 +63,12 @@ public final class Security implements AutoCloseable {
           source::refresh, millis, millis, TimeUnit.MILLISECONDS);
     }
     return security;
+  }
+
+  /** Certificates are matched to this config's replicas from now on. */
+  public void adopt(Config config) {
+    replicas = config.replicas();
+    if (peerTls.orElse(null) instanceof CertifiedPeers peers) peers.list(replicas);
   }
 
   public Access access() {
@@ -122,8 +130,7 @@ public final class Security implements AutoCloseable {
     return () -> files.get().accepting();
   }
 
-  private PeerTls followPeerTls(
-      MutualTls tls, Optional<ReplicaId> self, List<Config.Replica> replicas) {
+  private PeerTls followPeerTls(MutualTls tls, Optional<ReplicaId> self) {
     var files =
         follow(
             new KeyFiles<>(
