@@ -55,7 +55,18 @@ public final class Mesh implements Endpoint {
     this.service = service;
     this.graceNanos = graceNanos;
     this.tickAtNanos = nowNanos;
+    list(neighbours, nowNanos);
+  }
+
+  /** From now on these are the neighbours. It hangs up on any other. */
+  public void list(List<ReplicaId> neighbours, long nowNanos) {
+    slots.forEach(
+        (id, slot) -> {
+          if (slot.link != null && !neighbours.contains(id)) slot.link.close();
+        });
+    slots.keySet().retainAll(neighbours);
     for (var id : neighbours) {
+      if (slots.containsKey(id)) continue;
       var slot = new Slot();
       slot.dialAtNanos = nowNanos + waitNanos(id);
       slots.put(id, slot);

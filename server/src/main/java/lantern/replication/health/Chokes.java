@@ -43,16 +43,20 @@ final class Chokes {
     }
   }
 
-  private final int majority;
+  private int majority;
   private final Map<ReplicaId, Long> debtNanos = new HashMap<>();
   private final Map<ReplicaId, Choke> chokes = new HashMap<>();
   private long spellSinceNanos;
   private long anyBehindAtNanos;
 
   Chokes(int neighbours, long nowNanos) {
-    this.majority = (neighbours + 1) / 2 + 1;
+    setNeighbours(neighbours);
     this.spellSinceNanos = nowNanos;
     this.anyBehindAtNanos = nowNanos;
+  }
+
+  void setNeighbours(int count) {
+    majority = (count + 1) / 2 + 1;
   }
 
   /** Notes how far behind a neighbour's link has run since the last call. */

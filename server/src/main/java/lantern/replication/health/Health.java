@@ -97,6 +97,14 @@ public final class Health implements Endpoint {
     backlog = new ReplicaLag(nowNanos);
     tickAtNanos = nowNanos;
     judgeAtNanos = nowNanos;
+    topology.follow(atNanos -> list(topology.neighbours(self), atNanos), nowNanos);
+  }
+
+  private void list(List<ReplicaId> ids, long nowNanos) {
+    control.list(ids, nowNanos);
+    bulk.list(ids, nowNanos);
+    neighbours.list(ids);
+    chokes.setNeighbours(ids.size());
   }
 
   /** The connections that carry heartbeats and consensus, which never queue behind other data. */

@@ -15,7 +15,7 @@ final class Neighbours {
   private static final int SPARE_ONE_IN = 4;
 
   private final ReplicaId self;
-  private final List<ReplicaId> ids;
+  private List<ReplicaId> ids;
   private final Map<ReplicaId, HealthBeat> said = new HashMap<>();
   private final Map<ReplicaId, HealthBeat> heard = new LinkedHashMap<>();
   private int busy;
@@ -26,6 +26,13 @@ final class Neighbours {
   Neighbours(ReplicaId self, List<ReplicaId> ids) {
     this.self = self;
     this.ids = ids;
+  }
+
+  void list(List<ReplicaId> listed) {
+    ids = listed;
+    said.keySet().retainAll(listed);
+    heard.keySet().retainAll(listed);
+    changed();
   }
 
   List<ReplicaId> ids() {

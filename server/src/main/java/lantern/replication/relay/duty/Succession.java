@@ -2,6 +2,7 @@ package lantern.replication.relay.duty;
 
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
 import lantern.replication.relay.copy.Copier;
 import lantern.replication.relay.message.LaneStatus.Claim;
@@ -27,7 +28,9 @@ public final class Succession {
   private final Candidacy candidacy;
   private final Copier copier;
   private final Duty duty;
-  private final int turn;
+  private final boolean isSurplus;
+  private final Topology.Changes changes;
+  private int turn;
 
   private Standing standing = new Standing(Claim.NONE, Fitness.BEHIND, false, null);
   private @Nullable ReplicaId puller;
@@ -43,8 +46,14 @@ public final class Succession {
     this.copier = copier;
     var order = topology.preferenceOrder(context.region(), lane.id());
     this.duty = new Duty(topology.round(lane.id(), order.size()));
-    boolean isSurplus = lane.keeping() != Lane.Keeping.OWN;
-    this.turn = order.indexOf(context.self()) + (isSurplus ? order.size() : 0);
+    this.isSurplus = lane.keeping() != Lane.Keeping.OWN;
+    this.changes = topology.changes();
+    this.turn = findTurn();
+  }
+
+  private int findTurn() {
+    var order = context.topology().preferenceOrder(context.region(), lane);
+    return order.indexOf(context.self()) + (isSurplus ? order.size() : 0);
   }
 
   public Duty duty() {
@@ -68,6 +77,7 @@ public final class Succession {
    * @param isPulling another region still owes this replica something of the lane
    */
   public void review(Peers peers, boolean isPulling, long nowNanos) {
+    if (changes.take()) turn = findTurn();
     boolean hearsMajority = context.neighbourhood().side().isMajority();
     var rank = new Peer.Rank(hearsMajority, candidacy.fitness(), turn, context.self());
     duty.review(rank, peers, candidacy.hasSource(), isPulling, this::mayKeep, nowNanos);

@@ -14,6 +14,7 @@ import java.util.Objects;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.meter.Streak;
 import lantern.base.topic.Epoch;
 import lantern.replication.relay.message.RelayTiming;
@@ -72,6 +73,7 @@ final class RemoteSources {
   private final RelayContext context;
   private final LaneId lane;
   private final WanCodec codec;
+  private final Topology.Changes changes;
   private final Map<Region, Search> searches = new LinkedHashMap<>();
   private final Map<ReplicaId, RemoteSource> polled = new LinkedHashMap<>();
   private final Map<ReplicaId, Long> avoidedUntilNanos = new HashMap<>();
@@ -82,9 +84,18 @@ final class RemoteSources {
     this.context = context;
     this.lane = lane;
     this.codec = codec;
+    this.changes = context.topology().changes();
+    relist();
+  }
+
+  private void relist() {
     for (var region : context.topology().regions()) {
       if (region.equals(context.region())) continue;
-      searches.put(region, new Search(context.topology().preferenceOrder(region, lane)));
+      var next = new Search(context.topology().preferenceOrder(region, lane));
+      var old = searches.get(region);
+      if (old != null && old.preference.equals(next.preference)) continue;
+      if (old != null && next.preference.contains(old.puller)) next.puller = old.puller;
+      searches.put(region, next);
     }
   }
 
@@ -188,6 +199,7 @@ final class RemoteSources {
   void receive(WanLink link, Advert advert, long nowNanos) {
     var source = on(link);
     if (source != null) source.receive(advert);
+    if (changes.take()) relist();
     var search = search(link.region());
     var named = advert.puller();
     if (named == null || !search.preference.contains(named)) return;
@@ -266,11 +278,13 @@ final class RemoteSources {
 
   /** Chooses whom to poll, and returns those that are new. */
   List<RemoteSource> tick(boolean isPulling, long nowNanos) {
+    if (changes.take()) relist();
     var ids = new ArrayList<ReplicaId>();
     avoidedUntilNanos.values().removeIf(untilNanos -> nowNanos > untilNanos);
     failedAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > LAST_CHOICE_NANOS);
     searches.forEach(
         (region, search) -> {
+          if (!context.topology().has(region)) return;
           boolean wantsSecond = (isPulling && region.equals(lane.home())) || hasParentIn(region);
           choose(search, wantsSecond, ids, nowNanos);
           if (nowNanos < search.sampledUntilNanos) ids.add(search.preference.get(search.sampled));

@@ -35,7 +35,7 @@ public final class Neighbourhood {
   private static final int MANY = 16;
 
   private final ReplicaId self;
-  private final List<ReplicaId> ids;
+  private List<ReplicaId> ids = List.of();
   private final Map<LaneId, LaneId> laneIds = new HashMap<>();
   private final HomeLanes home;
   private final Health health;
@@ -67,15 +67,19 @@ public final class Neighbourhood {
       Supplier<Room> room,
       long nowNanos) {
     this.self = self;
-    this.ids = topology.neighbours(self);
-    topology.lanes().forEach(lane -> laneIds.put(lane, lane));
+    topology.follow(atNanos -> relist(topology, atNanos), nowNanos);
     this.home = home;
     this.health = health;
     this.room = room;
     this.side = new Side(ids.isEmpty(), 1, self);
     this.awakeSinceNanos = nowNanos;
     this.statusAtNanos = nowNanos;
-    ids.forEach(id -> heardAtNanos.put(id, nowNanos));
+  }
+
+  private void relist(Topology topology, long nowNanos) {
+    ids = topology.neighbours(self);
+    topology.lanes().forEach(lane -> laneIds.put(lane, lane));
+    ids.forEach(id -> heardAtNanos.putIfAbsent(id, nowNanos));
   }
 
   public Collection<Neighbour> heard() {
