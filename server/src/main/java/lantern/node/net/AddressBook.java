@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -31,7 +32,7 @@ public final class AddressBook {
   private boolean isWriting;
 
   private AddressBook(Set<String> hosts, Executor writer) {
-    this.hosts = hosts;
+    this.hosts = new HashSet<>(hosts);
     this.writer = writer;
   }
 
@@ -66,6 +67,10 @@ public final class AddressBook {
       this.file = file;
     }
     writeSoon();
+  }
+
+  synchronized void alsoKeep(String host) {
+    if (file != null) hosts.add(host);
   }
 
   public synchronized Optional<InetAddress> last(String host) {

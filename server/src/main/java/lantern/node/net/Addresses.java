@@ -9,7 +9,6 @@ import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
+import lantern.base.cluster.CopyOnWriteMap;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 
@@ -45,7 +45,8 @@ final class Addresses {
     InetAddress find(String host) throws UnknownHostException;
   }
 
-  private final Map<ReplicaId, Name> names = new LinkedHashMap<>();
+  private final Map<ReplicaId, Name> names = new CopyOnWriteMap<>();
+  private volatile List<ReplicaId> listed = List.of();
   private final Dns dns;
   private final AddressBook book;
   private final LongSupplier clockNanos;
@@ -54,7 +55,18 @@ final class Addresses {
     this.book = book;
     this.dns = dns;
     this.clockNanos = clockNanos;
-    replicas.forEach(replica -> names.put(replica.id(), new Name(replica.peer())));
+    list(replicas);
+  }
+
+  /** One that is no longer listed keeps its name, for a dial that is under way. */
+  void list(List<Config.Replica> replicas) {
+    for (var replica : replicas) {
+      var old = names.get(replica.id());
+      if (old != null && old.listed.equals(replica.peer())) continue;
+      names.put(replica.id(), new Name(replica.peer()));
+      if (old != null) lookUp(replica.id());
+    }
+    listed = replicas.stream().map(Config.Replica::id).toList();
   }
 
   /** Empty if the name has never had an address. */
@@ -77,12 +89,15 @@ final class Addresses {
 
   /** Call it now and then, so that even a replica that was never dialled has an address. */
   void lookUpMissing() {
-    for (var name : names.values()) if (name.last.isEmpty() || name.isFailing()) name.lookUp();
+    listed.stream()
+        .map(this::name)
+        .filter(name -> name.last.isEmpty() || name.isFailing())
+        .forEach(Name::lookUp);
   }
 
   /** The replicas whose names DNS does not answer for at present. */
   List<ReplicaId> failing() {
-    return names.keySet().stream().filter(peer -> name(peer).isFailing()).toList();
+    return listed.stream().filter(peer -> name(peer).isFailing()).toList();
   }
 
   private Name name(ReplicaId peer) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import lantern.base.access.PeerTls;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.Link;
@@ -31,6 +32,8 @@ public final class PeerNetwork implements Network, Datagrams {
 
   private final Inbox inbox;
   private final Channels channels;
+  private final Topology topology;
+  private final AddressBook book;
   private final Addresses addresses;
   private final Dialler dialler;
   private final Acceptor acceptor;
@@ -50,13 +53,21 @@ public final class PeerNetwork implements Network, Datagrams {
       AddressBook book,
       Inbox inbox) {
     this.inbox = inbox;
+    this.topology = config.topology();
+    this.book = book;
     this.channels = new Channels(tls, config.cluster());
     this.addresses =
         new Addresses(config.replicas(), InetAddress::getByName, book, System::nanoTime);
     this.dialler = new Dialler(loop, addresses, self, channels);
-    this.acceptor = new Acceptor(loop, config.topology(), self, channels, new Accepted());
-    this.datagrams =
-        new DatagramNetwork(loop, self, config.topology(), addresses, dialler, channels, inbox);
+    this.acceptor = new Acceptor(loop, topology, self, channels, new Accepted());
+    this.datagrams = new DatagramNetwork(loop, self, topology, addresses, dialler, channels, inbox);
+  }
+
+  /** Safe on any one thread. A link that works stays, whatever its peer's address has become. */
+  public void adopt(Config config) {
+    config.replicas().forEach(replica -> book.alsoKeep(replica.peer().getHostString()));
+    addresses.list(config.replicas());
+    topology.become(config.topology(), System.nanoTime());
   }
 
   /** Has each gateway served by the next of these, which run on other threads. Call it first. */

@@ -76,7 +76,12 @@ final class ForeignLanes {
     this.relay = relay;
     this.tickAtNanos = nowNanos;
     this.deleteAtNanos = nowNanos;
-    lanes.forEach(lane -> copies.put(lane.id(), new Copy(lane, nowNanos)));
+    list(lanes, nowNanos);
+  }
+
+  void list(List<Lane> lanes, long nowNanos) {
+    copies.values().removeIf(copy -> !lanes.contains(copy.lane));
+    lanes.forEach(lane -> copies.computeIfAbsent(lane.id(), _ -> new Copy(lane, nowNanos)));
   }
 
   boolean serves(LaneId id, long nowNanos) {

@@ -85,7 +85,11 @@ final class Keepers implements Endpoint {
     this.health = health;
     this.channel = health.control().openChannel();
     this.own = new Announcement(column, 0, false);
-    topology.neighbours(self).forEach(id -> neighbours.put(id, new Neighbour()));
+    topology.follow(
+        () -> {
+          neighbours.keySet().removeIf(id -> !topology.has(id));
+          topology.neighbours(self).forEach(id -> neighbours.putIfAbsent(id, new Neighbour()));
+        });
     channel.deliverTo(this);
   }
 

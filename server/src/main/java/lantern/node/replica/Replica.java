@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -67,6 +69,7 @@ public final class Replica {
   private final ReplicaId self;
   private final Region region;
   private final Supplier<Room> room;
+  private final ListedLanes listed;
   private final List<Lane> lanes;
   private final Levels levels;
   private final Health health;
@@ -86,14 +89,14 @@ public final class Replica {
   private boolean wasOvertaken;
 
   /**
-   * @param lanes every lane of the topology, in its order
+   * @param open is asked for each lane as the topology comes to list it
    */
   public Replica(
       ReplicaId self,
       Topology topology,
       Column column,
       Retention.Policy retention,
-      List<Lane> lanes,
+      Function<LaneId, Lane> open,
       Levels levels,
       Network network,
       Datagrams datagrams,
@@ -105,13 +108,10 @@ public final class Replica {
     this.self = self;
     this.region = topology.regionOf(self);
     this.room = room;
-    this.lanes = lanes;
+    this.listed = new ListedLanes(topology, region, column, open);
+    this.lanes = listed.all;
     this.levels = levels;
-    var byId = new LinkedHashMap<LaneId, Lane>();
-    lanes.forEach(lane -> byId.put(lane.id(), lane));
-    var homeLanes = topology.lanes(region).stream().map(byId::get).toList();
-    var foreign = lanes.stream().filter(lane -> !homeLanes.contains(lane)).toList();
-    for (var lane : foreign) if (!column.keeps(lane.id().number())) lane.disown();
+    var homeLanes = listed.home();
     this.column = column;
     health = new Health(self, topology, lanes, network, nowNanos);
     keepers = new Keepers(self, topology, column, health);
@@ -119,6 +119,7 @@ public final class Replica {
     callBacks = new CallBacks(network, wan, this::endpoint, nowNanos);
     witnesses = new Witnesses(region, topology, lanes, this::pullersMark, callBacks, random);
     seals = new SealDesk(topology.regions());
+    topology.follow(() -> seals.add(topology.regions()));
     consensus =
         new Consensus(
             self,
@@ -147,15 +148,23 @@ public final class Replica {
             budgets.publishBytes(),
             random,
             nowNanos);
-    long keptLanes = foreign.stream().filter(lane -> column.keeps(lane.id().number())).count();
-    var reserve =
-        new PullWindow.Reserve(
-            budgets.reserveBytes(), budgets.windowBytes() / Math.max(1, keptLanes));
+    var reserve = new PullWindow.Reserve(budgets.reserveBytes(), budgets.windowBytes());
+    topology.follow(() -> reserve.setLaneBytes(listed.shareOf(budgets.windowBytes())));
     relay =
         new Relay(
-            self, topology, byId, consensus, callBacks, wan, health, room, reserve, random,
+            self,
+            topology,
+            listed.byId,
+            consensus,
+            callBacks,
+            wan,
+            health,
+            room,
+            reserve,
+            random,
             nowNanos);
-    foreignLanes = new ForeignLanes(column, foreign, keepers, relay, nowNanos);
+    foreignLanes = new ForeignLanes(column, listed.foreign(), keepers, relay, nowNanos);
+    topology.follow(atNanos -> foreignLanes.list(listed.foreign(), atNanos), nowNanos);
     var notices = health.control().openChannel();
     upgrade = new Upgrade(self, topology, levels, consensus::foundedAt, notices, wan, nowNanos);
     health.consensus().deliverTo(consensus);
@@ -188,6 +197,15 @@ public final class Replica {
       return;
     }
     publishing.publish(drafts, askedAtNanos, answer, nowNanos);
+  }
+
+  public void adopt(Retention.Policy retention) {
+    consensus.adopt(retention);
+  }
+
+  /** Those of every home, as far as this replica's logs show. */
+  public Set<ReplicaId> allVoters() {
+    return listed.voters();
   }
 
   public Levels levels() {

@@ -73,8 +73,8 @@ final class Upgrade implements Endpoint {
   private final Supplier<FeatureLevel> founded;
   private final Channel neighbours;
   private final Wan wan;
-  private final List<ReplicaId> others;
-  private final int listed;
+  private List<ReplicaId> others = List.of();
+  private int listed;
   private final long startedAtNanos;
   private final Map<ReplicaId, Heard> heard = new HashMap<>();
   private @Nullable Notice told;
@@ -100,9 +100,13 @@ final class Upgrade implements Endpoint {
     this.founded = founded;
     this.neighbours = neighbours;
     this.wan = wan;
-    var all = topology.regions().stream().flatMap(it -> topology.replicas(it).stream()).toList();
-    this.others = all.stream().filter(id -> !id.equals(self)).toList();
-    this.listed = all.stream().map(ReplicaId::name).sorted().toList().hashCode();
+    topology.follow(
+        () -> {
+          var all =
+              topology.regions().stream().flatMap(it -> topology.replicas(it).stream()).toList();
+          others = all.stream().filter(id -> !id.equals(self)).toList();
+          listed = all.stream().map(ReplicaId::name).sorted().toList().hashCode();
+        });
     this.startedAtNanos = nowNanos;
     this.reviewAtNanos = nowNanos;
     this.orderedUntilNanos = nowNanos;

@@ -20,7 +20,16 @@ final class Candidates {
   private boolean isOthersTurn = true;
 
   Candidates(List<ReplicaId> replicas, Predicate<ReplicaId> isPresumed, RandomGenerator random) {
-    replicas.forEach(id -> (isPresumed.test(id) ? keepers : others).add(id));
+    list(replicas, isPresumed, random);
+  }
+
+  void list(List<ReplicaId> replicas, Predicate<ReplicaId> isPresumed, RandomGenerator random) {
+    keepers.retainAll(replicas);
+    others.retainAll(replicas);
+    var added =
+        replicas.stream().filter(id -> !keepers.contains(id) && !others.contains(id)).toList();
+    if (added.isEmpty()) return;
+    added.forEach(id -> (isPresumed.test(id) ? keepers : others).add(id));
 
     Collections.shuffle(keepers, random);
     Collections.shuffle(others, random);

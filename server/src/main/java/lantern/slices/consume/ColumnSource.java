@@ -79,6 +79,11 @@ final class ColumnSource {
     return isReachable;
   }
 
+  /** The config file of the replica in use lacks that home. Safe on any thread. */
+  boolean lacks(Region home) {
+    return isReachable && !homes.containsKey(home);
+  }
+
   boolean isSettled(long nowNanos) {
     return isReachable && nowNanos - movedAtNanos >= SETTLE_NANOS;
   }
@@ -143,6 +148,7 @@ final class ColumnSource {
   void ask(long nowNanos) {
     if (failover.active() instanceof Contact active && active.link.isUp()) {
       inflow.giveCredit(active.batcher, nowNanos);
+      filter.follow(homes.keySet(), active.batcher, nowNanos);
       filter.send(active.batcher, nowNanos);
       pages.send(active.link, active.batcher, nowNanos);
     } else if (!isReachable) {
@@ -225,7 +231,7 @@ final class ColumnSource {
   }
 
   private void moved(@Nullable Contact from, Failover.Move move, long nowNanos) {
-    filter.resume(move.to().batcher, nowNanos);
+    filter.resume(move.to().status().homes().keySet(), move.to().batcher, nowNanos);
     pages.startOver();
     inflow = new ReceiveWindow(windowBytes, keptBytes);
     heldBackAtNanos = movedAtNanos = nowNanos;

@@ -31,11 +31,14 @@ final class CommonLag {
   /** The least lag rises by a second in this many, so that a longer route is in time no trouble. */
   private static final int DRIFT = 100;
 
-  private final List<Region> homes;
+  /** It changes with the config file, and all is then learnt afresh. */
+  private final List<Region> listed;
+
+  private List<Region> homes = List.of();
 
   // By home.
-  private final long[] leastNanos;
-  private final long[] commonNanos;
+  private long[] leastNanos = {};
+  private long[] commonNanos = {};
   private final Map<Contact, long[]> worstNanos = new HashMap<>();
 
   /** The longest gap between two notes. A consumer that stalls makes every source seem late. */
@@ -44,15 +47,22 @@ final class CommonLag {
   private long notedAtNanos;
 
   CommonLag(List<Region> homes, long nowNanos) {
-    this.homes = homes;
-    this.leastNanos = new long[homes.size()];
-    this.commonNanos = new long[homes.size()];
+    this.listed = homes;
     this.notedAtNanos = nowNanos;
+    startAfresh();
+  }
+
+  private void startAfresh() {
+    homes = List.copyOf(listed);
+    leastNanos = new long[homes.size()];
+    commonNanos = new long[homes.size()];
+    worstNanos.clear();
     Arrays.fill(leastNanos, SliceReply.Home.NEVER_HEARD.lagNanos());
   }
 
   /** Takes the spares that answer. Call it every 50 ms. */
   void note(List<Contact> spares, long nowNanos) {
+    if (!homes.equals(listed)) startAfresh();
     long passedNanos = Math.min(nowNanos - notedAtNanos, MEMORY_NANOS);
     notedAtNanos = nowNanos;
     double kept = 1 - (double) passedNanos / MEMORY_NANOS;

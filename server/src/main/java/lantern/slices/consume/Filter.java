@@ -5,14 +5,18 @@ import static lantern.base.cluster.Invariants.check;
 
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import lantern.base.batch.PartUnpacker;
 import lantern.base.batch.TopicDigest;
+import lantern.base.cluster.CopyOnWriteMap;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.peer.Link;
@@ -57,7 +61,11 @@ final class Filter {
 
   private final Mirror mirror;
   private final Map<LaneId, LanePosition> lanes = new LinkedHashMap<>();
-  private final Map<Region, List<LanePosition>> homes = new HashMap<>();
+  private final Map<Region, List<LanePosition>> homes = new CopyOnWriteMap<>();
+
+  /** The homes that the config file of the replica in use has yet to list. */
+  private final Set<Region> unfollowed = new HashSet<>();
+
   private final Map<TopicDigest, Watch> watches = new Object2ObjectOpenHashMap<>();
   private final List<Watch> unasked = new ArrayList<>();
   private final List<Watch> refused = new ArrayList<>();
@@ -65,10 +73,21 @@ final class Filter {
 
   Filter(Share share, Mirror mirror) {
     this.mirror = mirror;
-    for (var id : share.lanes()) {
-      var lane = new LanePosition(id);
-      lanes.put(id, lane);
-      homes.computeIfAbsent(id.home(), _ -> new ArrayList<>()).add(lane);
+    addLanes(share);
+  }
+
+  /** A home that is removed keeps its positions, since the replica goes on streaming them. */
+  void addLanes(Share share) {
+    for (var home : share.homes()) {
+      if (homes.containsKey(home)) continue;
+      var added =
+          share.lanes().stream()
+              .filter(id -> id.home().equals(home))
+              .map(LanePosition::new)
+              .toList();
+      added.forEach(position -> lanes.put(position.lane, position));
+      homes.put(home, added);
+      unfollowed.add(home);
     }
   }
 
@@ -89,18 +108,44 @@ final class Filter {
   }
 
   /** Starts the stream on a replica. A position may advance only once its whole filter is there. */
-  void resume(FrameBatcher<SliceRequest> batcher, long nowNanos) {
+  void resume(Set<Region> listed, FrameBatcher<SliceRequest> batcher, long nowNanos) {
     unasked.clear();
     refused.clear();
     dropped.clear();
-    var withHeads = watches.values().stream().filter(watch -> watch.item.hasHead()).toList();
-    send(SliceRequest.Verb.RESUME, withHeads, batcher, nowNanos);
-    for (var lane : lanes.values()) batcher.add(lane.follow(nowNanos), nowNanos);
+    unfollowed.addAll(homes.keySet());
+    follow(listed, batcher, nowNanos);
     for (var watch : watches.values()) if (watch.state != State.CURRENT) ask(watch);
+  }
+
+  /** Starts the streams of those homes that the replica has come to list. */
+  void follow(Set<Region> listed, FrameBatcher<SliceRequest> batcher, long nowNanos) {
+    if (unfollowed.isEmpty() || Collections.disjoint(listed, unfollowed)) return;
+    Predicate<LanePosition> isDue =
+        it -> unfollowed.contains(it.lane.home()) && listed.contains(it.lane.home());
+    var withHeads =
+        watches.values().stream().filter(it -> it.item.hasHead() && isDue.test(it.lane)).toList();
+    send(SliceRequest.Verb.RESUME, withHeads, batcher, nowNanos);
+    for (var lane : lanes.values())
+      if (isDue.test(lane)) batcher.add(lane.follow(nowNanos), nowNanos);
+    unfollowed.removeAll(listed);
+  }
+
+  private void refuseUnfollowed() {
+    Predicate<Watch> isUnfollowed = watch -> unfollowed.contains(watch.lane.lane.home());
+    var found = unasked.stream().filter(isUnfollowed).toList();
+    unasked.removeIf(isUnfollowed);
+    found.forEach(this::refuse);
+  }
+
+  private void refuse(Watch watch) {
+    watch.state = State.REFUSED;
+    refused.add(watch);
+    mirror.release(watch.item);
   }
 
   /** Sends what has changed in the filter. */
   void send(FrameBatcher<SliceRequest> batcher, long nowNanos) {
+    if (!unfollowed.isEmpty() && !unasked.isEmpty()) refuseUnfollowed();
     send(SliceRequest.Verb.UNWATCH, dropped, batcher, nowNanos);
     send(SliceRequest.Verb.WATCH, unasked, batcher, nowNanos);
     for (var watch : unasked) watch.state = State.ASKED;
@@ -139,12 +184,7 @@ final class Filter {
         watch.state = State.CURRENT;
         mirror.jump(watch.item, head, quietSince);
       }
-      case SliceReply.NoHead(TopicDigest topic) -> {
-        var watch = answered(topic);
-        watch.state = State.REFUSED;
-        refused.add(watch);
-        mirror.release(watch.item);
-      }
+      case SliceReply.NoHead(TopicDigest topic) -> refuse(answered(topic));
     }
     return 0;
   }

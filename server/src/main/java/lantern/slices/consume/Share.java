@@ -2,6 +2,7 @@ package lantern.slices.consume;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
@@ -10,7 +11,17 @@ import lantern.slices.message.SliceConsumer;
 /** The lanes that a consumer takes from one replica at a time: some or all of a column's. */
 record Share(SliceConsumer consumer, Column column, List<LaneId> lanes, List<Region> homes) {
   Share(SliceConsumer consumer, Column column, List<LaneId> lanes) {
-    this(consumer, column, lanes, lanes.stream().map(LaneId::home).distinct().toList());
+    this(consumer, column, new ArrayList<>(), new CopyOnWriteArrayList<>());
+    list(lanes);
+  }
+
+  /** Homes come and go with the config file. Any thread may read {@link #homes}. */
+  void list(List<LaneId> listed) {
+    lanes.clear();
+    lanes.addAll(listed);
+    var next = listed.stream().map(LaneId::home).distinct().toList();
+    homes.retainAll(next);
+    for (var home : next) if (!homes.contains(home)) homes.add(home);
   }
 
   /**

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,12 +13,14 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.batch.PartUnpacker;
 import lantern.base.cluster.Column;
+import lantern.base.cluster.CopyOnWriteMap;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -86,7 +87,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   private final Mirror mirror;
   private final SealDesk seals;
   private final List<ColumnSource> sources = new ArrayList<>();
-  private final Map<LaneId, ColumnSource> byLane = new HashMap<>();
+  private final Map<LaneId, ColumnSource> byLane = new CopyOnWriteMap<>();
   private final PartUnpacker unpacker = new PartUnpacker();
   private final Forwarder forwarder = new Forwarder();
   private final Map<String, Long> moves = new TreeMap<>();
@@ -105,10 +106,11 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   private Upstream(
       Parts parts,
       SliceConsumer consumer,
-      List<Share> shares,
-      List<ReplicaId> replicas,
+      Supplier<List<Share>> listedShares,
+      Supplier<List<ReplicaId>> replicas,
       Supplier<Census> census,
       long nowNanos) {
+    var shares = listedShares.get();
     this.topology = parts.topology;
     this.consumer = consumer;
     this.inbox = new TaskQueue(parts.wake, BATCH_NANOS);
@@ -118,15 +120,32 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
-    var vetting = new Vetting(consumer, replicas.size());
+    var vetting = new Vetting(consumer, replicas.get().size());
+    topology.follow(() -> vetting.setListed(replicas.get().size()));
+    topology.follow(() -> seals.add(topology.regions()));
     for (var share : shares) {
-      var candidates =
-          new Candidates(replicas, id -> share.isKeptBy(topology.presumedColumn(id)), parts.random);
+      Predicate<ReplicaId> isPresumed = id -> share.isKeptBy(topology.presumedColumn(id));
+      var candidates = new Candidates(replicas.get(), isPresumed, parts.random);
       var failover =
           new Failover(share, candidates, vetting, parts.network, parts.random, nowNanos);
-      sources.add(new ColumnSource(share, failover, mirror, census, parts.windowBytes, partBytes));
-      share.lanes().forEach(lane -> byLane.put(lane, sources.getLast()));
+      var source = new ColumnSource(share, failover, mirror, census, parts.windowBytes, partBytes);
+      sources.add(source);
+      topology.follow(() -> candidates.list(replicas.get(), isPresumed, parts.random));
+      topology.follow(() -> relist(source, listedShares.get()));
     }
+  }
+
+  /** Only a restart changes the count of columns, so each source keeps its own. */
+  private void relist(ColumnSource source, List<Share> shares) {
+    for (var next : shares)
+      if (next.column().equals(source.share.column())) source.share.list(next.lanes());
+    source.filter.addLanes(source.share);
+    source.share.lanes().forEach(lane -> byLane.putIfAbsent(lane, source));
+  }
+
+  /** Whether every replica in use has removed that home. Safe on any thread. */
+  public boolean isRemoved(Region home) {
+    return sources.stream().allMatch(source -> source.lacks(home));
   }
 
   public static Upstream ofGateway(
@@ -136,8 +155,8 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
     return new Upstream(
         parts,
         consumer,
-        Share.all(consumer, region, topology.lanes()),
-        topology.replicas(region),
+        () -> Share.all(consumer, region, topology.lanes()),
+        () -> topology.replicas(region),
         census,
         nowNanos);
   }
@@ -146,16 +165,13 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   public static Upstream ofReplica(Parts parts, ReplicaId self, Column own, long nowNanos) {
     var topology = parts.topology;
     var region = topology.regionOf(self);
-    var lanes =
-        topology.lanes().stream()
-            .filter(lane -> !lane.home().equals(region) && !own.keeps(lane.number()))
-            .toList();
+    Predicate<LaneId> isTaken = lane -> !lane.home().equals(region) && !own.keeps(lane.number());
     var consumer = new SliceConsumer(true, own.count());
     return new Upstream(
         parts,
         consumer,
-        Share.all(consumer, region, lanes),
-        topology.neighbours(self),
+        () -> Share.all(consumer, region, topology.lanes().stream().filter(isTaken).toList()),
+        () -> topology.neighbours(self),
         () -> Census.NONE,
         nowNanos);
   }
@@ -181,7 +197,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   public Standing of(Region home) {
     var first = sources.stream().filter(source -> source.share.homes().contains(home)).findFirst();
     var asOfNanos = first.map(source -> source.filter.asOfNanos(home)).orElse(OptionalLong.empty());
-    return worstOf(new Standing(asOfNanos, !isReady()), home);
+    return worstOf(new Standing(asOfNanos, !isReady() || !topology.has(home)), home);
   }
 
   /** A home is as fresh as its stalest column, kept or taken. */

@@ -16,7 +16,7 @@ final class Vetting {
   private static final System.Logger LOG = System.getLogger(Vetting.class.getName());
 
   private final SliceConsumer consumer;
-  private final int listed;
+  private int listed;
   private final Set<ReplicaId> warnedOf = new HashSet<>();
 
   /** The latest word of a replica that has passed. */
@@ -30,6 +30,10 @@ final class Vetting {
     this.listed = listed;
   }
 
+  void setListed(int count) {
+    listed = count;
+  }
+
   /** Ask until a link has passed. Its process then stays sound, whatever voters it loses. */
   boolean passes(ReplicaId id, Electorate its) {
     if (consumer.isReplica()) return true;
@@ -39,7 +43,7 @@ final class Vetting {
       LOG.log(
           System.Logger.Level.WARNING,
           "{0} is not taken for its region: it lists {1} replicas, and {2} vote in its log. Give it"
-              + " this config file or, if the region has shrunk, restart this process with the new",
+              + " this config file or, if the region has shrunk, give this process the new",
           id,
           its.listed(),
           its.voters().count());

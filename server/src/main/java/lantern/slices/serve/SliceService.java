@@ -140,7 +140,14 @@ public final class SliceService implements Endpoint {
     this.inbox = new TaskQueue(wake, POLL_NANOS);
     this.reportAtNanos = nowNanos;
     this.passAtNanos = nowNanos;
-    source.topology.lanes().forEach(lane -> slicers.put(lane, new Slicer(lane, source, inbox)));
+    source.topology.follow(this::addLanes);
+  }
+
+  /** A home that is removed keeps its slicers, since consumers may follow its lanes still. */
+  private void addLanes() {
+    for (var lane : source.topology.lanes())
+      slicers.computeIfAbsent(lane, _ -> new Slicer(lane, source, inbox));
+    rotation.clear();
     rotation.addAll(slicers.values());
   }
 
