@@ -52,7 +52,6 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   private final List<Group> groups;
   private final Mandates mandates;
   private final Notary notary;
-  private final Duration maxHold;
   private final long startedAtNanos;
   private RegionRoom homeRoom = RegionRoom.PLENTY;
   private long tickAtNanos;
@@ -82,7 +81,6 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     groups.forEach(host.formation::add);
     this.mandates = new Electorates(topology, groups, witnesses.lanes());
     this.notary = new Notary(home, groups, seals);
-    this.maxHold = policy.maxHold();
     this.startedAtNanos = nowNanos;
     this.tickAtNanos = nowNanos;
     this.vouchedUntilNanos = nowNanos;
@@ -199,7 +197,16 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
 
   @Override
   public Duration maxHold() {
-    return maxHold;
+    return host.retention.policy().maxHold();
+  }
+
+  public void adopt(Retention.Policy policy) {
+    host.retention.adopt(policy);
+  }
+
+  /** By what has committed in a copy of any lane. */
+  public static List<ReplicaId> votersOf(Lane copy) {
+    return Configuration.committedIn(copy).ids();
   }
 
   @Override
@@ -316,12 +323,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   public Optional<String> addVoter(ReplicaId id, long nowNanos) {
     if (!host.topology.replicas(home).contains(id)) {
       return Optional.of(
-          id
-              + " is not in "
-              + home
-              + " in the config file that "
-              + host.self
-              + " was started with");
+          id + " is not in " + home + " in the config file that " + host.self + " has in force");
     }
     if (id.equals(host.self)) leavingUntilNanos = nowNanos;
     return inLedLanes(membership -> membership.add(id, nowNanos));

@@ -35,7 +35,7 @@ final class Electorates implements Mandates {
   Electorates(Topology topology, List<Group> groups, List<Lane> lanes) {
     this.topology = topology;
     this.groups = groups;
-    lanes.forEach(lane -> this.lanes.put(lane.id(), lane));
+    topology.follow(() -> lanes.forEach(lane -> this.lanes.put(lane.id(), lane)));
   }
 
   @Override

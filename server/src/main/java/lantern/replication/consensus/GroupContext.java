@@ -16,7 +16,7 @@ import lantern.replication.health.Health;
 final class GroupContext {
   final ReplicaId self;
   final Topology topology;
-  final List<ReplicaId> neighbours;
+  List<ReplicaId> neighbours = List.of();
   final Channel mesh;
   final Health health;
   final Retention retention;
@@ -58,7 +58,7 @@ final class GroupContext {
       LongSupplier wallMillis) {
     this.self = self;
     this.topology = topology;
-    this.neighbours = topology.neighbours(self);
+    topology.follow(() -> neighbours = topology.neighbours(self));
     this.mesh = health.consensus();
     this.health = health;
     this.retention = retention;

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
@@ -39,7 +40,8 @@ final class Leader implements Role, Appender {
   private final GroupContext host;
   private final LaneLog log;
   private final Map<ReplicaId, FollowerStream> streams = new TreeMap<>();
-  private final Fanout fanout;
+  private final Topology.Changes changes;
+  private Fanout fanout;
   private final Membership membership;
   private final LeadershipTransfer handover;
   private final Disputes disputes;
@@ -63,6 +65,7 @@ final class Leader implements Role, Appender {
     this.log = group.log;
     host.neighbours.forEach(id -> streams.put(id, new FollowerStream(group, id, nowNanos)));
     this.fanout = new Fanout(group, streams.values());
+    this.changes = host.topology.changes();
     this.membership = new Membership(group, streams);
     this.handover = new LeadershipTransfer(group, streams, nowNanos);
     this.disputes = new Disputes(group.lane);
@@ -131,6 +134,7 @@ final class Leader implements Role, Appender {
       group.stepDown(nowNanos);
       return;
     }
+    if (changes.take()) relist(nowNanos);
     commit(nowNanos);
     if (nowNanos >= reviewAtNanos) review(nowNanos);
     if (!group.role().equals(this) || !mayWrite()) return;
@@ -157,6 +161,16 @@ final class Leader implements Role, Appender {
     if (mayWrite() && nowNanos >= noOpAtNanos()) noOp(written.epoch(), nowNanos);
     fanout.speak(asOfNanos, !batchWaits, nowNanos);
     if (isCommitted()) handover.speak(nowNanos);
+  }
+
+  /** The config file says whom to send the lane to. Only the log says whose answers count. */
+  private void relist(long nowNanos) {
+    streams.keySet().retainAll(host.neighbours);
+    streams.values().forEach(stream -> stream.recall(nowNanos));
+    for (var id : host.neighbours) {
+      streams.computeIfAbsent(id, _ -> new FollowerStream(group, id, nowNanos));
+    }
+    fanout = new Fanout(group, streams.values());
   }
 
   private Optional<Configuration> withNewAbsences(long nowNanos) {

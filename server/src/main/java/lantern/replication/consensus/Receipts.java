@@ -33,8 +33,8 @@ final class Receipts {
   final Arrears pastHold = new Arrears();
   final Arrears pastLag = new Arrears();
 
-  private final long retentionNanos;
-  private final long spacingNanos;
+  private long retentionNanos;
+  private long spacingNanos;
 
   // Each is oldest first. Under a long retention only some samples go on to the second, where they
   // stay until they are a retention old. The log has the rest, as what each entry says was reached.
@@ -58,12 +58,16 @@ final class Receipts {
   private long presentThrough;
 
   Receipts(Duration retention, long nowNanos) {
-    this.retentionNanos = retention.toNanos();
-    this.spacingNanos = Math.max(SAMPLE_NANOS, retentionNanos / SAMPLES_PER_WINDOW);
+    retain(retention);
     this.sampleAtNanos = nowNanos;
     this.heardAtNanos = nowNanos;
     this.advancedAtNanos = nowNanos;
     this.presentAtNanos = nowNanos;
+  }
+
+  void retain(Duration retention) {
+    retentionNanos = retention.toNanos();
+    spacingNanos = Math.max(SAMPLE_NANOS, retentionNanos / SAMPLES_PER_WINDOW);
   }
 
   void heard(long position, RegionRoom room, long nowNanos) {

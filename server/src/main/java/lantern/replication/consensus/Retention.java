@@ -54,7 +54,7 @@ public final class Retention {
 
   private record Kept(History history, Map<Region, Receipts> byRegion) {}
 
-  private final Policy policy;
+  private Policy policy;
   private final Topology topology;
   private final Region home;
 
@@ -68,6 +68,25 @@ public final class Retention {
     this.home = home;
     this.lanes = lanes;
     for (var lane : lanes) kept.add(noReceipts(historyOf(lane), nowNanos));
+    topology.follow(this::relist, nowNanos);
+  }
+
+  Policy policy() {
+    return policy;
+  }
+
+  /** What has expired stays so. */
+  void adopt(Policy next) {
+    policy = next;
+    for (var lane : kept) lane.byRegion.values().forEach(it -> it.retain(next.retention));
+  }
+
+  /** A new region has received nothing, so events are held for it. */
+  private void relist(long nowNanos) {
+    for (var lane : kept) {
+      lane.byRegion.keySet().retainAll(topology.regions());
+      noReceipts(lane.history, nowNanos).byRegion.forEach(lane.byRegion::putIfAbsent);
+    }
   }
 
   /**

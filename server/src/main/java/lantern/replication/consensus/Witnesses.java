@@ -28,6 +28,7 @@ public final class Witnesses implements Endpoint {
 
   private final Region home;
   private final Topology topology;
+  private final Topology.Changes changes;
   private final List<Lane> lanes;
   private final Function<LaneId, Optional<LogId>> hearsay;
   private final Network network;
@@ -49,6 +50,7 @@ public final class Witnesses implements Endpoint {
       RandomGenerator random) {
     this.home = home;
     this.topology = topology;
+    this.changes = topology.changes();
     this.lanes = lanes;
     this.hearsay = hearsay;
     this.network = network;
@@ -62,6 +64,7 @@ public final class Witnesses implements Endpoint {
   /** Starts asking, or goes on. Returns whether all the regions in reach have answered. */
   boolean ask(long nowNanos) {
     wantedAtNanos = nowNanos;
+    if (changes.take()) dropAnswers();
     if (inquiries.isEmpty()) {
       for (var region : topology.regions()) {
         if (region.equals(home)) continue;
@@ -120,13 +123,15 @@ public final class Witnesses implements Endpoint {
   /** It sets no time of its own: the turns that consensus takes are frequent enough. */
   @Override
   public long turn(long nowNanos) {
-    if (nowNanos - wantedAtNanos > WANTED_NANOS) {
-      inquiries.forEach(Inquiry::close);
-      inquiries.clear();
-    }
+    if (nowNanos - wantedAtNanos > WANTED_NANOS) dropAnswers();
     for (var inquiry : inquiries) inquiry.tick(nowNanos);
     for (var link : askers) if (link.silenceNanos(nowNanos) > Inquiry.PATIENCE_NANOS) link.close();
     askers.removeIf(Link::isClosed);
     return Long.MAX_VALUE;
+  }
+
+  private void dropAnswers() {
+    inquiries.forEach(Inquiry::close);
+    inquiries.clear();
   }
 }

@@ -22,8 +22,8 @@ final class Cadence {
 
   private static final double AVERAGED_OVER_NANOS = MILLISECONDS.toNanos(200);
 
-  private final long shortestNanos;
-  private final long longestNanos;
+  private long shortestNanos;
+  private long longestNanos;
   private long wroteAtNanos;
   private long dueAtNanos;
 
@@ -39,11 +39,15 @@ final class Cadence {
   private double laterEventsPerSecond;
 
   Cadence(int replicas, long nowNanos) {
-    this.shortestNanos = Math.max(SHORTEST_NANOS, SHORTEST_PER_REPLICA_NANOS * replicas);
-    this.longestNanos =
-        shortestNanos + Math.min(STRETCH_MAX_NANOS, STRETCH_PER_NEIGHBOUR_NANOS * (replicas - 1));
+    setReplicas(replicas);
     this.wroteAtNanos = nowNanos;
     this.dueAtNanos = nowNanos;
+  }
+
+  void setReplicas(int replicas) {
+    shortestNanos = Math.max(SHORTEST_NANOS, SHORTEST_PER_REPLICA_NANOS * replicas);
+    longestNanos =
+        shortestNanos + Math.min(STRETCH_MAX_NANOS, STRETCH_PER_NEIGHBOUR_NANOS * (replicas - 1));
   }
 
   /** The earliest time for the next batch, unless it is full. */

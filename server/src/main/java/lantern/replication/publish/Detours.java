@@ -59,7 +59,15 @@ final class Detours {
     this.region = topology.regionOf(self);
     this.health = health;
     this.startedAtNanos = nowNanos;
-    topology.neighbours(self).forEach(id -> neighbours.add(new Neighbour(id)));
+    topology.follow(() -> relist(self, topology));
+  }
+
+  private void relist(ReplicaId self, Topology topology) {
+    var known = new HashMap<ReplicaId, Neighbour>();
+    neighbours.forEach(it -> known.put(it.id, it));
+    neighbours.clear();
+    for (var id : topology.neighbours(self))
+      neighbours.add(known.computeIfAbsent(id, Neighbour::new));
     Collections.rotate(neighbours, -topology.replicas(region).indexOf(self));
   }
 

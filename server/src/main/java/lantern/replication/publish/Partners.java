@@ -86,13 +86,22 @@ final class Partners {
     this.tunnels = new Tunnels(self, topology, wan, endpoint, random, nowNanos);
     this.tellAtNanos = nowNanos;
     this.beatAtNanos = nowNanos;
+    topology.follow(this::relist, nowNanos);
+    wan.listen(Wan.User.PUBLISH, this::receive);
+  }
+
+  private void relist(long nowNanos) {
+    for (var partner : partners) {
+      if (partner.tunnel != null && !topology.has(partner.tunnel.peer())) partner.tunnel.close();
+    }
+    partners.removeIf(partner -> !topology.has(partner.region));
     for (var other : topology.regions()) {
       if (other.equals(region)) continue;
-      partners.add(new Partner(other, false, nowNanos - BEAT_NANOS));
-      if (topology.replicas(other).size() > 1)
+      long had = partners.stream().filter(partner -> partner.region.equals(other)).count();
+      if (had == 0) partners.add(new Partner(other, false, nowNanos - BEAT_NANOS));
+      if (had < 2 && topology.replicas(other).size() > 1)
         partners.add(new Partner(other, true, nowNanos - BEAT_NANOS));
     }
-    wan.listen(Wan.User.PUBLISH, this::receive);
   }
 
   private void receive(WanLink link, WireReader in, boolean late, long nowNanos) {

@@ -113,6 +113,7 @@ public final class Publishing implements Endpoint {
     this.sequencers =
         new Sequencers(
             homeLanes, leaders, topology.replicas(region).size(), this::takeBack, nowNanos);
+    topology.follow(() -> sequencers.setReplicas(topology.replicas(region).size()));
     this.fromAbroad =
         new AdmissionController(
             (drafts, askedAtNanos, answer) ->

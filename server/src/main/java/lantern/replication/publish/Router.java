@@ -30,7 +30,7 @@ final class Router {
   private final Leaders leaders;
   private final Health health;
   private final Partners partners;
-  private final List<LaneId> destinations;
+  private List<LaneId> destinations = List.of();
 
   Router(
       ReplicaId self,
@@ -45,7 +45,9 @@ final class Router {
     this.health = health;
     this.partners = partners;
     this.detours = new Detours(self, topology, health, nowNanos);
-    this.destinations = topology.lanes().stream().map(detours::destination).distinct().toList();
+    topology.follow(
+        () ->
+            destinations = topology.lanes().stream().map(detours::destination).distinct().toList());
   }
 
   boolean leads(LaneId lane) {

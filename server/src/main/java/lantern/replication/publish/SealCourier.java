@@ -1,6 +1,7 @@
 package lantern.replication.publish;
 
 import java.util.List;
+import java.util.function.Predicate;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
@@ -19,13 +20,13 @@ final class SealCourier {
   private final Router router;
 
   /** A lane of each other home, since all of a home's lanes go the same way. */
-  private final List<LaneId> destinations;
+  private List<LaneId> destinations = List.of();
 
   SealCourier(Region own, Topology topology, SealDesk desk, Router router) {
     this.desk = desk;
     this.router = router;
-    this.destinations =
-        topology.lanes().stream().filter(it -> it.number() == 0 && !it.home().equals(own)).toList();
+    Predicate<LaneId> isDestination = it -> it.number() == 0 && !it.home().equals(own);
+    topology.follow(() -> destinations = topology.lanes().stream().filter(isDestination).toList());
   }
 
   void tick(long nowNanos) {

@@ -31,6 +31,10 @@ final class Sequencers {
     this.cadence = new Cadence(replicas, nowNanos);
   }
 
+  void setReplicas(int replicas) {
+    cadence.setReplicas(replicas);
+  }
+
   void add(Proposal proposal) {
     sequencers.get(proposal.lane.number()).add(proposal);
     newEvents += proposal.drafts.size();

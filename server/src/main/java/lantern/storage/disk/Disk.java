@@ -71,6 +71,7 @@ public final class Disk implements AutoCloseable {
   private final List<Worker> workers;
   private final Closeable files;
   private final Origin origin;
+  private final boolean wasCopy;
   private final Column column;
   private final FloorFile floor;
   private final Store store;
@@ -96,6 +97,7 @@ public final class Disk implements AutoCloseable {
     int format = identity.claim(volume);
     openedNanos = checkpointNanos = host.workers.nanoTime();
     origin = new Origin(volume, format, openedNanos);
+    wasCopy = origin.isCopy();
     column = ColumnFile.claim(volume, self, topology);
     var wal = worker("disk-wal", Duration.ofSeconds(1));
     var writer = worker("disk-writer", Duration.ofMillis(50));
@@ -171,6 +173,11 @@ public final class Disk implements AutoCloseable {
               : failure.getMessage();
       throw new IOException("cannot use the data folder " + folder + ": " + reason, failure);
     }
+  }
+
+  /** Opens the logs of the homes that a changed config file adds. It waits for the disk. */
+  public void add(ReplicaId self, Topology next) throws IOException {
+    store.add(next.regionOf(self), next.lanes(), wasCopy);
   }
 
   /** A folder beside the logs, for files that can be rebuilt from them. */

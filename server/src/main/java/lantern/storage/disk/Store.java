@@ -3,18 +3,17 @@ package lantern.storage.disk;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
+import lantern.base.cluster.CopyOnWriteMap;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.log.Room;
@@ -52,15 +51,16 @@ final class Store {
   private final FreeSpace space;
   private final MemoryBudget homeBudget;
   private final MemoryBudget remoteBudget;
-  private final Map<LaneId, DiskLog> lanes = new LinkedHashMap<>();
+  private final Map<LaneId, DiskLog> lanes = new CopyOnWriteMap<>();
   private final List<DiskLog> homeLanes = new ArrayList<>();
-  private final List<DiskLog> remoteLanes = new ArrayList<>();
+  private final List<DiskLog> remoteLanes = new CopyOnWriteArrayList<>();
   private final Eraser eraser;
   private final Maintainer homeMaintainer;
   private final Maintainer remoteMaintainer;
   private final AtomicBoolean hasProgressed = new AtomicBoolean();
   private final AtomicBoolean hasCheckpointed = new AtomicBoolean();
   private final List<SegmentName> unlisted = new ArrayList<>();
+  private final List<SegmentName> retired = new ArrayList<>();
   private long writerRounds;
 
   /** Set from time to time, so that a quiet home's events leave the write-ahead log too. */
@@ -107,7 +107,8 @@ final class Store {
     remoteMaintainer = new Maintainer("other homes'", remoteLanes, helpers, () -> {});
     health.attempt("measure the free space", space::check);
     health.attempt("write the write-ahead log", wal::settle);
-    recover(home, ids, isCopy, mendsLostStart);
+    unlisted.addAll(SegmentScan.list(volume));
+    recover(home, ids, wal.takeFound(), isCopy, mendsLostStart);
     if (marker.noticesRevert()) suspect(REVERTED);
     else if (wal.hasGoneBack() || isShortOfRollbackGuard()) {
       suspect("its write-ahead log lacks what was last synced");
@@ -265,12 +266,13 @@ final class Store {
   }
 
   /** Has the eraser delete the segments of lanes that the config file no longer lists. */
-  void retireUnlisted() {
+  synchronized void retireUnlisted() {
     if (unlisted.isEmpty()) return;
     var lanes = unlisted.stream().map(SegmentName::lane).distinct().toList();
     DiskHealth.LOG.log(
         INFO, "Deleting the logs of lanes that the config file no longer has: {0}", lanes);
     eraser.add(unlisted);
+    retired.addAll(unlisted);
     unlisted.clear();
   }
 
@@ -281,12 +283,25 @@ final class Store {
     return hasNews;
   }
 
-  private void recover(Region home, List<LaneId> ids, boolean isCopy, boolean mendsLostStart)
+  /** Opens those of these lanes of other homes that it lacks. Any thread may wait for it. */
+  synchronized void add(Region home, List<LaneId> ids, boolean isCopy) throws IOException {
+    var added = ids.stream().filter(id -> !lanes.containsKey(id)).toList();
+    if (added.isEmpty()) return;
+    var names = added.stream().map(SegmentName::of).toList();
+    if (eraser.holdsAny(retired.stream().filter(it -> names.contains(it.lane())).toList())) {
+      throw new IOException("the former logs of a region that it adds are still being deleted");
+    }
+    recover(home, added, Map.of(), isCopy, false);
+  }
+
+  private void recover(
+      Region home,
+      List<LaneId> ids,
+      Map<Integer, WalRecord> logged,
+      boolean isCopy,
+      boolean mendsLostStart)
       throws IOException {
-    Map<String, List<SegmentName>> files =
-        SegmentScan.list(volume).stream()
-            .collect(groupingBy(SegmentName::lane, TreeMap::new, toList()));
-    Map<Integer, WalRecord> logged = wal.takeFound();
+    Map<String, List<SegmentName>> files = unlisted.stream().collect(groupingBy(SegmentName::lane));
     for (LaneId id : ids) {
       boolean isHome = id.home().equals(home);
       var context =
@@ -308,9 +323,8 @@ final class Store {
       var lane = new DiskLog(id.number(), isHome, helpers, found);
       lanes.put(id, lane);
       (isHome ? homeLanes : remoteLanes).add(lane);
-      files.remove(context.lane());
+      unlisted.removeIf(name -> name.lane().equals(context.lane()));
     }
-    files.values().forEach(unlisted::addAll);
   }
 
   private long write(boolean evenNoOps) {
