@@ -19,13 +19,20 @@ final class IdempotencyKeys implements AutoCloseable {
   /** The note beside each digest is the second in which it was stored. */
   private final DigestTable table = new DigestTable(DIGEST_BITS, this::isLive);
 
-  private final long lifeSeconds;
+  private long lifeSeconds;
+  private volatile long nextLifeSeconds;
   private int nowSeconds;
   private long sweepAtMillis;
   private int nextShard;
 
   IdempotencyKeys(Duration retention) {
-    lifeSeconds =
+    retain(retention);
+    lifeSeconds = nextLifeSeconds;
+  }
+
+  /** Safe on any thread. It takes effect with the next entry. */
+  void retain(Duration retention) {
+    nextLifeSeconds =
         Math.ceilDiv(Math.min(PROMISED.toMillis(), retention.toMillis()), 1000) + SLACK.toSeconds();
   }
 
@@ -35,6 +42,7 @@ final class IdempotencyKeys implements AutoCloseable {
   }
 
   void advanceTo(long clockMillis) {
+    lifeSeconds = nextLifeSeconds;
     nowSeconds = (int) (clockMillis / 1000);
     if (table.size() == 0) sweepAtMillis = clockMillis + lifeMillis();
     if (clockMillis < sweepAtMillis) return;

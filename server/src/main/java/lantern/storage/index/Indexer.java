@@ -273,8 +273,8 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   private ReplayHold newReplayHold() {
-    long retentionMillis = laneFiles.retention().toMillis();
-    return new ReplayHold(millis -> laneFiles.log().reachedAsOf(millis - retentionMillis));
+    return new ReplayHold(
+        millis -> laneFiles.log().reachedAsOf(millis - laneFiles.retention().toMillis()));
   }
 
   private void noteReaders() {
@@ -352,6 +352,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** Looks after the lane's files. Call it on the background thread. */
   void tick() {
     var current = history;
+    laneFiles.resize(current);
     current.heads.retryFailedReads();
     if (current.flaw() == null) flusher.tick(current);
     else shared.wakeCore.run();

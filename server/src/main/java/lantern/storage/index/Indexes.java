@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -18,6 +18,7 @@ import java.util.function.LongSupplier;
 import lantern.base.batch.AppliedLane;
 import lantern.base.batch.Unpacker;
 import lantern.base.cluster.Column;
+import lantern.base.cluster.CopyOnWriteMap;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
@@ -41,8 +42,8 @@ public final class Indexes implements AutoCloseable {
   private static final int READ_THREADS = 4;
 
   private final IndexLimits limits;
-  private final Map<LaneId, Indexer> lanes = new LinkedHashMap<>();
-  private final Map<LaneId, AppliedLane> applied = new LinkedHashMap<>();
+  private final Map<LaneId, Indexer> lanes = new CopyOnWriteMap<>();
+  private final Map<LaneId, AppliedLane> applied = new CopyOnWriteMap<>();
   private final List<Runnable> applyListeners = new CopyOnWriteArrayList<>();
   private final TapQueues taps;
   private final List<Indexer.Threads> threads = new ArrayList<>();
@@ -50,6 +51,19 @@ public final class Indexes implements AutoCloseable {
   private final SerialExecutor background;
   private final Replayer replayer;
   private final IndexSource topics;
+  private final Volume folder;
+  private final Workers workers;
+  private final Function<LaneId, LaneReader> logs;
+  private final Region ownRegion;
+  private final Column column;
+  private final HeadFetcher fetcher;
+  private final Indexer.Shared shared;
+  private final AtomicLong filterBytesLeft;
+
+  /** Those that are restored, and so may be tended. */
+  private final Set<Indexer> restored = ConcurrentHashMap.newKeySet();
+
+  private volatile LaneFiles.Sizing sizing;
 
   /** Restores the lanes, but leaves their files alone until {@link #tick} is called. */
   Indexes(
@@ -64,6 +78,11 @@ public final class Indexes implements AutoCloseable {
       Runnable wakeCore)
       throws IOException {
     this.limits = limits;
+    this.folder = folder;
+    this.workers = workers;
+    this.logs = logs;
+    this.ownRegion = ownRegion;
+    this.column = column;
     this.taps = new TapQueues(limits.tapBytes());
     this.background = workers.executor("index");
     for (int i = 0; i < READ_THREADS; i++) readers.add(workers.executor("heads-read"));
@@ -79,10 +98,10 @@ public final class Indexes implements AutoCloseable {
             topic -> IndexSource.view(lanes.get(topic.lane(topology)), topic),
             limits.threads(),
             limits.replay());
-    var fetcher = new HeadFetcher(readers, limits.headReadsBytes());
+    this.fetcher = new HeadFetcher(readers, limits.headReadsBytes());
     this.topics =
         new IndexSource(topology, lanes, replayer, fetcher, taps, limits.replay().keptBytes());
-    var shared =
+    this.shared =
         new Indexer.Shared(
             background,
             wakeCore,
@@ -91,36 +110,41 @@ public final class Indexes implements AutoCloseable {
             this::keys,
             this::topicsInMemory,
             replayer::isBacklogged);
+    this.filterBytesLeft = new AtomicLong(limits.filterBytes());
+    this.sizing = sizing(topology, retention);
+    adopt(topology, retention);
+  }
+
+  private LaneFiles.Sizing sizing(Topology topology, Duration retention) {
     long keptLanes =
         topology.lanes().stream()
             .filter(lane -> lane.home().equals(ownRegion) || column.keeps(lane.number()))
             .count();
-    var filterBytesLeft = new AtomicLong(limits.filterBytes());
+    return new LaneFiles.Sizing(
+        topology.replicas(ownRegion).size() == 1, retention, limits.runsBytes() / keptLanes);
+  }
+
+  /** Restores the lanes that it lacks, whose logs must be open. It waits for the disk. */
+  public void adopt(Topology topology, Duration retention) throws IOException {
+    sizing = sizing(topology, retention);
     for (var lane : topology.lanes()) {
+      if (lanes.containsKey(lane)) continue;
       var files = folder.folder(lane.home() + "." + lane.number());
       var store = new HeadsStore(files, filterBytesLeft);
       boolean isHome = lane.home().equals(ownRegion);
-      boolean isOnlyCopy = isHome && topology.replicas(ownRegion).size() == 1;
       var laneFiles =
           new LaneFiles(
-              lane,
-              files,
-              store,
-              logs.apply(lane),
-              isHome,
-              isOnlyCopy,
-              retention,
-              limits.runsBytes() / keptLanes,
-              workers::nanoTime);
+              lane, files, store, logs.apply(lane), isHome, () -> sizing, workers::nanoTime);
       var reader = readers.get(lanes.size() % READ_THREADS);
-      var transfers = new Transfers(reader, wakeCore, this::topicsInMemory);
+      var transfers = new Transfers(reader, shared.wakeCore(), this::topicsInMemory);
       var indexer =
           new Indexer(laneFiles, shared, threads.get(lanes.size() % threads.size()), transfers);
       lanes.put(lane, indexer);
       applied.put(lane, new AppliedLog(indexer::history, laneFiles.log(), fetcher, reader));
     }
     try {
-      workers.forEachInParallel(List.copyOf(lanes.values()), Indexes::restore);
+      workers.forEachInParallel(
+          lanes.values().stream().filter(it -> !restored.contains(it)).toList(), this::restore);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -242,6 +266,7 @@ public final class Indexes implements AutoCloseable {
   private void tickAll() {
     boolean maySpill = true;
     for (var lane : lanes.values()) {
+      if (!restored.contains(lane)) continue;
       // A round may be long, and the tables fill meanwhile.
       while (maySpill && topicsInMemory().used() > limits.topicsInMemory() * 2 / 3) {
         maySpill = spillLargest();
@@ -251,7 +276,11 @@ public final class Indexes implements AutoCloseable {
   }
 
   private boolean spillLargest() {
-    var lane = Collections.max(lanes.values(), Comparator.comparingLong(Indexer::topicsInMemory));
+    var lane =
+        lanes.values().stream()
+            .filter(restored::contains)
+            .max(Comparator.comparingLong(Indexer::topicsInMemory))
+            .orElseThrow();
     return lane.spill();
   }
 
@@ -265,9 +294,10 @@ public final class Indexes implements AutoCloseable {
     background.schedule(this::tickForEver, TICK_EVERY);
   }
 
-  private static void restore(Indexer lane) {
+  private void restore(Indexer lane) {
     try {
       lane.restore();
+      restored.add(lane);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

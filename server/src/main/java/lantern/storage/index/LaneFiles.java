@@ -2,6 +2,7 @@ package lantern.storage.index;
 
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import lantern.base.cluster.LaneId;
 import lantern.storage.disk.LaneReader;
 import lantern.storage.disk.Volume;
@@ -15,16 +16,34 @@ record LaneFiles(
     HeadsStore store,
     LaneReader log,
     boolean isHome,
-    boolean isOnlyCopy,
-    Duration retention,
-    long runsBytes,
+    Supplier<Sizing> sizing,
     LongSupplier nanoTime) {
+  /**
+   * What follows from the config file.
+   *
+   * @param isAlone the replica has no neighbour
+   */
+  record Sizing(boolean isAlone, Duration retention, long runsBytes) {}
+
+  boolean isOnlyCopy() {
+    return isHome && sizing.get().isAlone;
+  }
+
+  Duration retention() {
+    return sizing.get().retention;
+  }
+
+  void resize(History history) {
+    history.runs.resize(retention(), sizing.get().runsBytes);
+    if (history.keys != null) history.keys.retain(retention());
+  }
+
   Runs newRuns() {
-    return new Runs(folder, log, retention, runsBytes, nanoTime);
+    return new Runs(folder, log, retention(), sizing.get().runsBytes, nanoTime);
   }
 
   @Nullable IdempotencyKeys newKeys() {
-    return isHome ? new IdempotencyKeys(retention) : null;
+    return isHome ? new IdempotencyKeys(retention()) : null;
   }
 
   History newHistory(TopicHeads heads, long appliedThrough) {

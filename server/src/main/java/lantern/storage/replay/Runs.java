@@ -44,8 +44,8 @@ public final class Runs {
 
   private final Volume folder;
   private final LaneReader log;
-  private final long maxRunMillis;
-  private final long maxRunBytes;
+  private volatile long maxRunMillis;
+  private volatile long maxRunBytes;
   private final LongSupplier nanoTime;
   private final LaneTimeline timeline = new LaneTimeline();
   private final Object identity = new Object();
@@ -65,13 +65,17 @@ public final class Runs {
    */
   public Runs(
       Volume folder, LaneReader log, Duration retention, long heapBytes, LongSupplier nanoTime) {
-    this.maxRunBytes = heapBytes / (MAX_UNSTORED_RUNS + 1);
     this.nanoTime = nanoTime;
     this.folder = folder;
     this.log = log;
+    resize(retention, heapBytes);
+  }
+
+  /** For the runs to come. */
+  public void resize(Duration retention, long heapBytes) {
+    maxRunBytes = heapBytes / (MAX_UNSTORED_RUNS + 1);
     long millis = retention.toMillis();
-    this.maxRunMillis =
-        Math.clamp(QUIET_RUN_MILLIS, millis / MAX_QUIET_RUNS, millis / MIN_QUIET_RUNS);
+    maxRunMillis = Math.clamp(QUIET_RUN_MILLIS, millis / MAX_QUIET_RUNS, millis / MIN_QUIET_RUNS);
   }
 
   /**
