@@ -4,21 +4,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
+import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.consensus.RaftMessage.TimeoutNow;
+import lantern.replication.health.Placement;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a lane on without an election: when its leader must go, or when a preferred replica is
- * back and has less to do.
+ * Passes a lane on without an election: when its leader must go, or when {@link Placement} has a
+ * better one.
  */
 final class LeadershipTransfer {
-  /** A replica that comes and goes must not take the lane with it each time. */
-  private static final long STEADY_NANOS = SECONDS.toNanos(2);
-
-  /** One that is back takes its lanes one at a time, so that a cold process is not swamped. */
-  private static final long BETWEEN_LANES_NANOS = MILLISECONDS.toNanos(400);
-
   private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(400);
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
 
@@ -79,21 +75,19 @@ final class LeadershipTransfer {
     // A handover takes as long as three commits, and publishes would not wait for it.
     if (staying && group.commitLatency.isSlow()) return null;
     int round = group.lane.id().number() / group.configuration().ids().size();
-    long steadyNanos = staying ? STEADY_NANOS + round * BETWEEN_LANES_NANOS : 0;
-    ReplicaId slowHeir = null;
-    for (var id : host.topology.preferenceOrder(group.configuration().ids(), group.lane.id())) {
-      if (staying && id.equals(host.self)) return null;
-      var stream = streams.get(id);
-      if (stream != null
-          && group.configuration().counts(id, stream.ack().incarnation())
-          && stream.ack().syncedThrough() >= group.log.committedThrough() - 2
-          && stream.steadyNanos(nowNanos) >= steadyNanos
-          && (!staying || host.health.evensLoadToGive(id))) {
-        boolean isChoked = host.health.isChoked(id, nowNanos);
-        if (!isChoked && (staying || host.health.isQuick(id))) return id;
-        if (!staying && slowHeir == null) slowHeir = id;
-      }
-    }
-    return slowHeir;
+    long steadyNanos = staying ? Placement.STEADY_NANOS + round * Placement.BETWEEN_LANES_NANOS : 0;
+    Predicate<ReplicaId> isAble =
+        id ->
+            streams.get(id) instanceof FollowerStream stream
+                && group.configuration().counts(id, stream.ack().incarnation())
+                && stream.ack().syncedThrough() >= group.log.committedThrough() - 2
+                && stream.steadyNanos(nowNanos) >= steadyNanos;
+    var order = host.topology.preferenceOrder(group.configuration().ids(), group.lane.id());
+    var placement = host.health.placement();
+    var chosen =
+        staying
+            ? placement.betterLeader(group.lane.id().number(), order, isAble, nowNanos)
+            : placement.heir(order.stream().filter(isAble).toList(), nowNanos);
+    return chosen.orElse(null);
   }
 }

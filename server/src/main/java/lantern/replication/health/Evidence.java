@@ -11,7 +11,7 @@ final class Evidence {
   /** From 0 to 1, which is proof. */
   private double weight;
 
-  private long excessNanos;
+  private double pace;
   private long notedAtNanos;
 
   /**
@@ -28,9 +28,15 @@ final class Evidence {
    * have had time to say that they paused too, which raises the limit.
    */
   void note(long excessNanos, long nowNanos) {
-    double pace = Math.clamp((double) this.excessNanos / clearExcessNanos, -1, 1);
+    note(excessNanos, 1, nowNanos);
+  }
+
+  /**
+   * @param haste so many times the clear excess is proof that many times sooner
+   */
+  void note(long excessNanos, int haste, long nowNanos) {
     weight = Math.clamp(weight + pace * (nowNanos - notedAtNanos) / provenInNanos, 0, 1);
-    this.excessNanos = excessNanos;
+    pace = Math.clamp((double) excessNanos / clearExcessNanos, -1, haste);
     notedAtNanos = nowNanos;
   }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -42,7 +43,7 @@ public final class Health implements Endpoint {
   /** No publish waits longer for its answer, so a link that is further behind is of no use. */
   private static final long MAX_QUEUED_NANOS = MILLISECONDS.toNanos(5000);
 
-  private static final Limit QUICK = new Limit(1, MILLISECONDS.toNanos(1));
+  private static final long COUNT_VIEWERS_NANOS = MILLISECONDS.toNanos(5000);
 
   /** How many more viewers a well neighbour can take in each second, and hardly notice. */
   private static final int ARRIVALS_PER_SECOND = 500;
@@ -59,17 +60,20 @@ public final class Health implements Endpoint {
   private final Chokes chokes;
   private final Pauses pauses;
   private final Vitals vitals;
-  private final Sickness sickness;
-  private final ReplicaLag backlog;
+  private final HostJudge judge;
+  private final Placement placement;
   private final Map<ReplicaId, Link> toldOn = new HashMap<>();
   private HealthBeat told = HealthBeat.UNHEARD;
   private boolean isServing;
   private Stall shownSickness = Stall.NONE;
   private boolean isUnready;
-  private boolean isStrained;
   private boolean mayBeSplit;
-  private int lanesLed;
-  private int lanesPulled;
+  private LongSupplier viewerCount = () -> 0;
+  private int viewers;
+  private long countAtNanos = Long.MIN_VALUE;
+  private volatile OptionalLong meanViewers = OptionalLong.empty();
+  private Usual usual;
+  private int arrivalsPerSecond;
   private long version;
   private long tickAtNanos;
   private long judgeAtNanos;
@@ -93,8 +97,9 @@ public final class Health implements Endpoint {
     chokes = new Chokes(ids.size(), nowNanos);
     pauses = new Pauses(nowNanos);
     vitals = new Vitals(homeLanes, lanes, nowNanos);
-    sickness = new Sickness(nowNanos);
-    backlog = new ReplicaLag(nowNanos);
+    judge = new HostJudge(nowNanos);
+    placement = new Placement(self, neighbours, chokes, nowNanos);
+    usual = neighbours.usual();
     tickAtNanos = nowNanos;
     judgeAtNanos = nowNanos;
   }
@@ -144,28 +149,29 @@ public final class Health implements Endpoint {
     vitals.watchViewers(servedAsOfNanos);
   }
 
+  /** Says where to learn how many viewers it has. The core thread asks. */
+  public void countViewers(LongSupplier count) {
+    viewerCount = count;
+  }
+
+  /**
+   * The region's viewers for each replica, up to 5 s ago. Empty unless every replica is heard,
+   * serving and well. Any thread may ask.
+   */
+  public OptionalLong meanViewers() {
+    return meanViewers;
+  }
+
   public void setLanesLed(int lanes) {
-    lanesLed = lanes;
+    placement.setLanesLed(lanes);
   }
 
   public void setLanesPulled(int lanes) {
-    lanesPulled = lanes;
+    placement.setLanesPulled(lanes);
   }
 
-  /** Whether the two would be more evenly loaded if this replica gave that neighbour a lane. */
-  public boolean evensLoadToGive(ReplicaId neighbour) {
-    return lanesLed + lanesPulled > neighbours.duties(neighbour) + 1;
-  }
-
-  /** The same, if it took one. */
-  public boolean evensLoadToTake(ReplicaId neighbour) {
-    return neighbours.duties(neighbour) > lanesLed + lanesPulled + 1;
-  }
-
-  /** Whether its work waits no longer than is usual, so that it makes a good heir. */
-  public boolean isQuick(ReplicaId neighbour) {
-    long usualNanos = neighbours.usual().median().processorNanos();
-    return QUICK.excessNanos(neighbours.processorNanos(neighbour), usualNanos) <= 0;
+  public Placement placement() {
+    return placement;
   }
 
   /** Why this replica should leave its duties to a neighbour. None if no neighbour would do. */
@@ -185,8 +191,7 @@ public final class Health implements Endpoint {
 
   /** How many viewers it should send away in each second, because it cannot keep up. */
   public int dismissalsPerSecond() {
-    if (!isUnready || !backlog.isOverLimit()) return 0;
-    return ARRIVALS_PER_SECOND * neighbours.takingViewers() / (1 + neighbours.behind());
+    return isUnready && judge.isLagging() ? arrivalsPerSecond : 0;
   }
 
   /** It has been heard too lately to be given up. */
@@ -216,11 +221,6 @@ public final class Health implements Endpoint {
     return Math.min(silenceNanos(id, nowNanos), Waits.UNKNOWN) + neighbours.diskStillNanos(id);
   }
 
-  /** Its network has lately been too thin for its duties. */
-  public boolean isChoked(ReplicaId neighbour, long nowNanos) {
-    return chokes.isPassedOver(neighbour, nowNanos);
-  }
-
   /** Grows whenever the answers here change, so that a caller need not wait for its own timer. */
   public long version() {
     return version;
@@ -238,7 +238,7 @@ public final class Health implements Endpoint {
    * while this replica is too busy to listen, or most of the region too busy to speak.
    */
   public long graceNanos(long nowNanos) {
-    boolean isBusy = neighbours.mostAreBusy() || isStrained || pauses.isBusy();
+    boolean isBusy = neighbours.mostAreBusy() || usual.isStrained() || pauses.isBusy();
     return pauses.pauseNanos(nowNanos) + (isBusy ? Pauses.MAX_SLACK_NANOS : pauses.slackNanos());
   }
 
@@ -295,20 +295,23 @@ public final class Health implements Endpoint {
   private void judge(long nowNanos) {
     judgeAtNanos = (Math.floorDiv(nowNanos, JUDGE_NANOS) + 1) * JUDGE_NANOS;
     vitals.measureLags(nowNanos);
-    var own = isServing ? vitals.own() : Waits.NONE;
-    var usual = neighbours.usual();
-    isStrained = usual.isStrained();
-    backlog.judge(own, usual, sickness, nowNanos);
-    isUnready = backlog.isAnnounced(nowNanos) && neighbours.canSpareThisReplica();
-    var found = backlog.isBehind() ? Stall.BEHIND : Stall.NONE;
-    sickness.judge(
-        own,
-        lanesLed + lanesPulled,
-        usual,
-        vitals.isDiskHung() ? Stall.HUNG_DISK : found,
-        nowNanos);
+    var own = vitals.own(isServing, placement.duties());
+    // Its own pauses may outlast its connections, and that makes it no better a host.
+    if (!judge.isBehind() || !pauses.isBusy() || neighbours.areMostHeard()) {
+      usual = neighbours.usual();
+      arrivalsPerSecond =
+          ARRIVALS_PER_SECOND * neighbours.takingViewers() / (1 + neighbours.behind());
+    }
+    judge.judge(own, usual, nowNanos);
+    isUnready = judge.isKnownBehind(nowNanos) && neighbours.canSpareThisReplica();
+    placement.tick(nowNanos);
     boolean hasHeir = neighbours.isAnyWell() || (vitals.isDiskHung() && neighbours.isAnyHeard());
-    show(hasHeir ? sickness.cause() : Stall.NONE, own, usual.median());
+    show(hasHeir ? judge.cause() : Stall.NONE, own.waits(), usual.median());
+    if (nowNanos >= countAtNanos) {
+      countAtNanos = nowNanos + COUNT_VIEWERS_NANOS;
+      viewers = Math.clamp(viewerCount.getAsLong(), 0, Integer.MAX_VALUE - 1);
+    }
+    meanViewers = state() == State.WELL ? neighbours.meanViewers(viewers) : OptionalLong.empty();
     writeHeartbeat(nowNanos);
   }
 
@@ -342,10 +345,11 @@ public final class Health implements Endpoint {
         new HealthBeat(
             pauses.isBusy(),
             state(),
-            lanesLed + lanesPulled,
-            sickness.sickAtNanos(),
+            placement.duties(),
+            judge.sickAtNanos(),
             vitals.toTell(),
-            vitals.diskStillNanos());
+            vitals.diskStillNanos(),
+            new HealthBeat.Load(placement.lanesLed(), viewers));
     if (own.isNewsAfter(told, nowNanos - toldAtNanos)) {
       told = own;
       toldAtNanos = nowNanos;
@@ -370,7 +374,7 @@ public final class Health implements Endpoint {
 
   private State state() {
     if (!isServing) return State.AWAY;
-    if (backlog.isBehind()) return State.BEHIND;
-    return sickness.cause() == Stall.NONE ? State.WELL : State.SICK;
+    if (judge.isBehind()) return State.BEHIND;
+    return judge.cause() == Stall.NONE ? State.WELL : State.SICK;
   }
 }

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Objects;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica tells its neighbours of its health.
@@ -14,11 +16,18 @@ import lantern.base.peer.WireWriter;
  * @param duties how many lanes it leads or pulls
  * @param sickAtNanos its wait for a processor when it fell sick; 0 while it is well
  * @param diskStillNanos its disk has had work and ended none of it for no longer than this
+ * @param load null from release 0.5.0, which does not say
  */
 record HealthBeat(
-    boolean isBusy, State state, int duties, long sickAtNanos, Waits waits, long diskStillNanos) {
+    boolean isBusy,
+    State state,
+    int duties,
+    long sickAtNanos,
+    Waits waits,
+    long diskStillNanos,
+    @Nullable Load load) {
   static final HealthBeat UNHEARD =
-      new HealthBeat(false, State.AWAY, 0, 0, Waits.NONE, Waits.UNKNOWN);
+      new HealthBeat(false, State.AWAY, 0, 0, Waits.NONE, Waits.UNKNOWN, null);
 
   // Each heartbeat is a packet to every neighbour, so only a large change is told at once.
   private static final Waits.Tolerance LARGE =
@@ -39,6 +48,12 @@ record HealthBeat(
     AWAY
   }
 
+  /**
+   * @param lanesLed how many of its duties are leads
+   * @param viewers how many it had a few seconds ago
+   */
+  record Load(int lanesLed, int viewers) {}
+
   static HealthBeat read(WireReader in) {
     boolean isBusy = in.flag();
     in.count(); // Unused, but 0.5.0 has a figure here.
@@ -48,13 +63,16 @@ record HealthBeat(
         in.below(Integer.MAX_VALUE),
         Waits.readFigure(in),
         Waits.read(in),
-        Waits.readFigure(in));
+        Waits.readFigure(in),
+        in.hasMore() ? new Load(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE)) : null);
   }
 
   byte[] encode() {
     var out = new WireWriter().flag(isBusy).number(0).choice(state).number(duties);
     waits.write(out.number(sickAtNanos));
-    return out.number(diskStillNanos).toBytes();
+    out.number(diskStillNanos);
+    if (load != null) out.number(load.lanesLed).number(load.viewers);
+    return out.toBytes();
   }
 
   /**
@@ -64,6 +82,7 @@ record HealthBeat(
     return isBusy != told.isBusy
         || state != told.state
         || duties != told.duties
+        || !Objects.equals(load, told.load)
         || sickAtNanos != told.sickAtNanos
         || diskStillNanos != told.diskStillNanos
         || !waits.isNear(told.waits, toldNanos < SMALL_NEWS_EVERY_NANOS ? LARGE : SMALL);

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.health.HealthBeat.State;
@@ -19,6 +21,7 @@ final class Neighbours {
   private final Map<ReplicaId, HealthBeat> said = new HashMap<>();
   private final Map<ReplicaId, HealthBeat> heard = new LinkedHashMap<>();
   private int busy;
+  private long changes;
 
   /** Worked out again after any news. */
   private @Nullable Usual usual;
@@ -33,7 +36,10 @@ final class Neighbours {
   }
 
   void said(ReplicaId id, HealthBeat heartbeat) {
-    said.put(id, heartbeat);
+    var before = said.put(id, heartbeat);
+    if (before == null
+        || before.duties() != heartbeat.duties()
+        || before.state() != heartbeat.state()) changes++;
     if (heard.replace(id, heartbeat) != null) changed();
   }
 
@@ -42,6 +48,7 @@ final class Neighbours {
     if (isHeard == heard.containsKey(id)) return false;
     if (isHeard) heard.put(id, said.getOrDefault(id, HealthBeat.UNHEARD));
     else heard.remove(id);
+    changes++;
     changed();
     return true;
   }
@@ -69,6 +76,33 @@ final class Neighbours {
 
   int duties(ReplicaId id) {
     return said.getOrDefault(id, HealthBeat.UNHEARD).duties();
+  }
+
+  OptionalInt lanesLed(ReplicaId id) {
+    var load = said.getOrDefault(id, HealthBeat.UNHEARD).load();
+    return load == null ? OptionalInt.empty() : OptionalInt.of(load.lanesLed());
+  }
+
+  /** Over the whole region. Empty unless every neighbour is heard and well, and has said. */
+  OptionalLong meanViewers(long ownViewers) {
+    long sum = ownViewers;
+    for (var id : ids) {
+      var beat = heard.getOrDefault(id, HealthBeat.UNHEARD);
+      var load = beat.load();
+      if (beat.state() != State.WELL || load == null) return OptionalLong.empty();
+      sum += load.viewers();
+    }
+    return OptionalLong.of(sum / (ids.size() + 1));
+  }
+
+  /** Grows whenever a neighbour comes or goes, or its state or its duties change. */
+  long changes() {
+    return changes;
+  }
+
+  /** With this replica, those who are heard are most of the region. */
+  boolean areMostHeard() {
+    return 2 * (heard.size() + 1) > ids.size() + 1;
   }
 
   long processorNanos(ReplicaId id) {

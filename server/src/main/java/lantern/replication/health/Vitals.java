@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import lantern.base.log.Lane;
 
@@ -22,6 +24,9 @@ final class Vitals {
   private static final long HUNG_NANOS = MILLISECONDS.toNanos(1500);
   private static final long STAYS_HUNG_NANOS = SECONDS.toNanos(2);
 
+  /** A lane's lag falls by more than this only while it clears a backlog. */
+  private static final long GAIN_NANOS = MILLISECONDS.toNanos(200);
+
   private final List<Lane> lanes;
 
   /** For its column's lanes, of each home that is spread over columns. */
@@ -30,11 +35,18 @@ final class Vitals {
   private final WorkerWatch workerWatch;
   private final DiskWatch diskWatch;
   private final WaitMeter processor = new WaitMeter();
+
+  /** The same without long pauses, which say nothing of how the process runs once they end. */
+  private final WaitMeter running = new WaitMeter();
+
   private final WaitMeter disk = new WaitMeter();
   private final Map<String, WaitMeter> meanLags = new LinkedHashMap<>();
   private final Map<String, Long> lagNanos = new LinkedHashMap<>();
+  private final Map<Lane, WaitMeter> peakLags = new HashMap<>();
+  private final Set<String> gainsOn = new HashSet<>();
   private Supplier<OptionalLong> viewers = OptionalLong::empty;
   private long turnedAtNanos;
+  private long wokeAtNanos;
   private long tickedAtNanos;
   private long lagsAtNanos;
   private long hungUntilNanos;
@@ -50,6 +62,7 @@ final class Vitals {
     this.workerWatch = new WorkerWatch(lanes);
     this.diskWatch = new DiskWatch(homeLanes, lanes);
     this.turnedAtNanos = nowNanos;
+    this.wokeAtNanos = nowNanos;
     this.tickedAtNanos = nowNanos;
     this.lagsAtNanos = nowNanos;
     this.hungUntilNanos = nowNanos;
@@ -63,7 +76,10 @@ final class Vitals {
   void turned(long dueAtNanos, long nowNanos) {
     long gapNanos = Math.min(nowNanos - turnedAtNanos, LONGEST_GAP_NANOS);
     long lateNanos = Math.clamp(nowNanos - dueAtNanos, 0, gapNanos);
-    processor.noteAge(Math.max(lateNanos, workerWatch.waitNanos(gapNanos)), gapNanos);
+    long waitNanos = Math.max(lateNanos, workerWatch.waitNanos(gapNanos));
+    processor.noteAge(waitNanos, gapNanos);
+    if (gapNanos == LONGEST_GAP_NANOS) wokeAtNanos = nowNanos;
+    else running.noteAge(Math.min(waitNanos, nowNanos - wokeAtNanos), gapNanos);
     turnedAtNanos = nowNanos;
     if (isSampleDue) isSampleDue = !workerWatch.sample();
   }
@@ -83,11 +99,14 @@ final class Vitals {
 
   void measureLags(long nowNanos) {
     lagNanos.clear();
+    gainsOn.clear();
     for (var lane : lanes) {
       var asOfNanos = lane.asOfNanos();
       long nanos =
           asOfNanos.isEmpty() ? Waits.UNKNOWN : Math.max(0, nowNanos - asOfNanos.getAsLong());
       lagNanos.merge(lane.id().home().name(), nanos, Math::max);
+      if (asOfNanos.isPresent() && gains(lane, nanos, nowNanos))
+        gainsOn.add(lane.id().home().name());
       if (columnKeys.get(lane) instanceof String key) lagNanos.merge(key, nanos, Math::max);
     }
     lagNanos.values().removeIf(nanos -> nanos == Waits.UNKNOWN);
@@ -99,6 +118,12 @@ final class Vitals {
                 .computeIfAbsent(home, _ -> new WaitMeter())
                 .note(nanos, nowNanos - lagsAtNanos));
     lagsAtNanos = nowNanos;
+  }
+
+  private boolean gains(Lane lane, long lagNanos, long nowNanos) {
+    var peak = peakLags.computeIfAbsent(lane, _ -> new WaitMeter());
+    peak.notePeak(lagNanos, nowNanos - lagsAtNanos);
+    return lagNanos < peak.nanos() - GAIN_NANOS;
   }
 
   boolean isCalm() {
@@ -118,8 +143,9 @@ final class Vitals {
   }
 
   /** To judge this replica by. Its lags are the latest, so that a catch-up shows at once. */
-  Waits own() {
-    return new Waits(processor.nanos(), disk.nanos(), lagNanos);
+  HostJudge.OwnFigures own(boolean isServing, int duties) {
+    var waits = isServing ? new Waits(processor.nanos(), disk.nanos(), lagNanos) : Waits.NONE;
+    return new HostJudge.OwnFigures(waits, running.nanos(), gainsOn, duties, isDiskHung());
   }
 
   /** For the neighbours. A disk that hangs sets no standard for theirs. */

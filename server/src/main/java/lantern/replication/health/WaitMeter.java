@@ -13,6 +13,12 @@ final class WaitMeter {
     meanNanos += (waitNanos - meanNanos) * -Math.expm1(-spanNanos / FADE_NANOS);
   }
 
+  /** The same, but a rise shows at once. */
+  void notePeak(long waitNanos, long spanNanos) {
+    note(waitNanos, spanNanos);
+    meanNanos = Math.max(meanNanos, (double) waitNanos);
+  }
+
   /** Notes a span at whose end the oldest work had waited this long. */
   void noteAge(long ageNanos, long spanNanos) {
     if (spanNanos == 0) return;

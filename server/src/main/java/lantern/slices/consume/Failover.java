@@ -176,8 +176,8 @@ final class Failover {
       reachedAsManyAtNanos = nowNanos;
     }
     if (best == null) return Optional.empty();
-    boolean mayRebalance = isDue && isCalm && commonLag.mostNanos() < BEHIND_NANOS;
-    var reason = reasonToTake(best, lagNanos, mayRebalance, nowNanos);
+    boolean mayChoose = isCalm && commonLag.mostNanos() < BEHIND_NANOS;
+    var reason = reasonToTake(best, lagNanos, mayChoose, isDue, nowNanos);
     if (reason.isEmpty()) return Optional.empty();
     if (reason.get() == Reason.BEHIND) {
       setPatience(patienceNanos * 2, nowNanos);
@@ -190,7 +190,11 @@ final class Failover {
   }
 
   private Optional<Reason> reasonToTake(
-      Contact spare, ToLongFunction<Region> lagNanos, boolean mayRebalance, long nowNanos) {
+      Contact spare,
+      ToLongFunction<Region> lagNanos,
+      boolean mayChoose,
+      boolean isDue,
+      long nowNanos) {
     if (active == null || active.link.isClosed()) return Optional.of(Reason.LOST);
     if (!active.isReady()) return Optional.of(Reason.NOT_READY);
     long excuseNanos = TIMES_COMMON_LAG * Math.max(commonWhenHeardNanos, commonLag.ownStallNanos());
@@ -207,12 +211,13 @@ final class Failover {
     if (spare.leadNanos(active, lagNanos, nowNanos) < -BEHIND_NANOS / 2) return Optional.empty();
     if (nowNanos - reachedAsManyAtNanos > REACH_SETTLES_NANOS)
       return Optional.of(Reason.CANNOT_PUBLISH);
-    if (!mayRebalance || spare.isSick() || spare.reach() < active.reach()) return Optional.empty();
+    if (!mayChoose || spare.isSick() || spare.reach() < active.reach()) return Optional.empty();
     if (active.isSick()) return Optional.of(Reason.SICK);
     // A neighbour takes a fraction of what a gateway does, so one too many is not worth a move.
     int slack = share.consumer().isReplica() ? 2 : 1;
     boolean evens =
-        nowNanos - steadyAtNanos >= 0
+        isDue
+            && nowNanos - steadyAtNanos >= 0
             && commonLag.mostNanos() < BEHIND_NANOS / 4
             && spare.status().gateways() + slack < active.status().gateways();
     return evens ? Optional.of(Reason.CROWDED) : Optional.empty();

@@ -10,17 +10,21 @@ import org.junit.jupiter.api.Test;
 
 class HeartbeatTest {
   private static final Waits WAITS = new Waits(5, 6, Map.of("lisbon", 7L));
-  private static final HealthBeat BEAT = new HealthBeat(true, State.SICK, 3, 40, WAITS, 8);
 
   @Test
   void itComesBackWhole() {
-    assertEquals(BEAT, HealthBeat.read(new WireReader(BEAT.encode())));
+    var beat = beat(new HealthBeat.Load(2, 9000));
+    assertEquals(beat, HealthBeat.read(new WireReader(beat.encode())));
   }
 
   @Test
   void soDoesThatOf050WhoseSecondFieldIsUnused() {
     var out = new WireWriter().flag(true).number(1L << 29).choice(State.SICK).number(3);
     WAITS.write(out.number(40));
-    assertEquals(BEAT, HealthBeat.read(new WireReader(out.number(8).toBytes())));
+    assertEquals(beat(null), HealthBeat.read(new WireReader(out.number(8).toBytes())));
+  }
+
+  private static HealthBeat beat(HealthBeat.Load load) {
+    return new HealthBeat(true, State.SICK, 3, 40, WAITS, 8, load);
   }
 }

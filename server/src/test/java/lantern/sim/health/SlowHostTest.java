@@ -13,7 +13,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.KnownBug;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
 import lantern.sim.Feeds;
@@ -213,15 +212,28 @@ class SlowHostTest {
 
   /** As its collector's pauses are on a sixtieth of a processor. They outlast its connections. */
   @Test
-  @KnownBug("starved-replica-keeps-viewers")
   void soDoesOneThatHardlyRuns() {
     begin(3);
     var slow = region.getFirst();
-    SlowHost.begin(slow, ofSeconds(4));
+    slow.slowThreads(ofSeconds(4).toNanos());
+    stutter(List.of(slow), 3000, 3000, 1);
 
     var took = world.runUntil("viewers go", () -> slow.process.replica.dismissalsPerSecond() > 0);
 
-    assertBelow(4000, took.toMillis());
+    assertBelow(4000, 3000 + took.toMillis());
+  }
+
+  @Test
+  void andItIsNotReadyAgainWhileItIsFarBehind() {
+    begin(3);
+    var slow = region.getLast();
+    slow.slowThreads(ofSeconds(4).toNanos());
+    world.runUntil("it is not ready", () -> !slow.process.isReady());
+
+    for (int pause = 0; pause < 20; pause++) {
+      stutter(List.of(slow), 3000, 3000, 1);
+      assertFalse(world.time.run(ofMillis(20 + 40 * (pause % 4)).toNanos(), slow.process::isReady));
+    }
   }
 
   @Test

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import lantern.sim.Feeds;
@@ -134,6 +133,23 @@ class ThinHostTest {
     assertLiveInTheEnd(world.in(1));
   }
 
+  /** The second has room for about its own three lanes, and the third for all eight. */
+  @ParameterizedTest
+  @ValueSource(ints = {42, 48, 50})
+  void oneThatTurnsThinWhileItCoversLeavesItsBacklogToTheThird(int percentOfFeed) {
+    begin(Settings.of(1, 3).withLanes(8));
+    var region = world.in(1);
+    SharedCap.cap(world, world.in(0), region.subList(0, 1), FEED / 12);
+    assertLiveInTheEnd(region);
+
+    var way = new SharedCap(world, world.in(0), region.subList(1, 2), FEED / 12, ofMillis(100));
+    feeds.run(4);
+    way.resize(FEED / 100 * percentOfFeed);
+
+    long lagMillis = feeds.run(12).worstLagMillis(region, 2);
+    assertTrue(lagMillis < 2000, lagMillis + " ms behind");
+  }
+
   @Test
   void aFeedLeavesARegionOnADetourThroughTheOtherReplicas() {
     feeds = new Feeds(Settings.of(1, 3, 1).withLanes(8), LISBON, VIRGINIA, SYDNEY).load(FEED);
@@ -151,7 +167,6 @@ class ThinHostTest {
   }
 
   @Test
-  @KnownBug("thin-link-moves-lanes")
   void whateverTheSeed() {
     for (long seed = 1; seed <= 16; seed++) assertEquals(0, secondsWithLanesMoved(seed, 100));
   }

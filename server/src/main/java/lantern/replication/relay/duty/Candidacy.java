@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import lantern.base.log.Room;
 import lantern.base.meter.Streak;
+import lantern.replication.health.PullCapacity;
 import lantern.replication.health.Stall;
 import lantern.replication.relay.copy.Copier;
 import lantern.replication.relay.message.LaneStatus.Fitness;
@@ -12,7 +13,6 @@ import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.Neighbourhood;
 import lantern.replication.relay.state.Peers;
 import lantern.replication.relay.state.RelayContext;
-import lantern.replication.relay.state.ThinEnd;
 
 /**
  * How good a puller of one lane this replica would make. One that finds no source lets its
@@ -44,7 +44,7 @@ public final class Candidacy {
   private static final long STAND_ASIDE_NANOS = SECONDS.toNanos(10);
 
   private final Neighbourhood neighbourhood;
-  private final ThinEnd.InLane thinEnd;
+  private final PullCapacity capacity;
   private final LocalLane localLane;
   private final Copier copier;
   private final Streak unwritable = new Streak();
@@ -58,7 +58,7 @@ public final class Candidacy {
 
   public Candidacy(RelayContext context, LocalLane localLane, Copier copier, long nowNanos) {
     this.neighbourhood = context.neighbourhood();
-    this.thinEnd = context.thinEnd().new InLane();
+    this.capacity = neighbourhood.health().placement().pullCapacity();
     this.localLane = localLane;
     this.copier = copier;
     this.standAsideUntilNanos = nowNanos;
@@ -108,18 +108,31 @@ public final class Candidacy {
       long roundNanos = (peers.all().size() + 1) * STRANDED_NANOS;
       standAsideUntilNanos = nowNanos + Math.max(STAND_ASIDE_NANOS, roundNanos);
     }
-    fitness = assess(peers, turn, hasDuty && hasSource, nowNanos);
+    if (!localLane.isHome()) {
+      boolean hasTaker = isAnyAsFitAs(Fitness.SICK, peers);
+      capacity.review(localLane.id(), turn, hasDuty, hasTaker, nowNanos);
+    }
+    fitness = assess(peers, nowNanos);
   }
 
-  private Fitness assess(Peers peers, int turn, boolean isPulling, long nowNanos) {
+  private Fitness assess(Peers peers, long nowNanos) {
     if (isLeaving) return Fitness.LEAVING;
     if (!copier.isLevel() || cannotWrite(nowNanos)) return Fitness.BEHIND;
     boolean isUnfed =
         localLane.isHome()
             ? !hasSource()
-            : thinEnd.yieldsTo(peers, turn, isPulling, nowNanos) || nowNanos < standAsideUntilNanos;
+            : lacksRoom(peers, nowNanos) || nowNanos < standAsideUntilNanos;
     if (isUnfed || isDiskFull()) return Fitness.UNFED;
     return neighbourhood.health().sickness() == Stall.NONE ? Fitness.FIT : Fitness.SICK;
+  }
+
+  /** That matters only while some neighbour could pull the lane, if no better. */
+  private boolean lacksRoom(Peers peers, long nowNanos) {
+    return !capacity.hasRoomFor(localLane.id(), nowNanos) && isAnyAsFitAs(Fitness.UNFED, peers);
+  }
+
+  private static boolean isAnyAsFitAs(Fitness least, Peers peers) {
+    return peers.any(it -> it.status().fitness().compareTo(least) <= 0);
   }
 
   private boolean cannotWrite(long nowNanos) {

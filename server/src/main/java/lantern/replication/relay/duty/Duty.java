@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.function.Predicate;
 import lantern.base.meter.Streak;
+import lantern.replication.health.Placement;
 import lantern.replication.relay.message.LaneStatus.Claim;
 import lantern.replication.relay.message.LaneStatus.Fitness;
 import lantern.replication.relay.state.Peer;
@@ -28,9 +29,6 @@ public final class Duty {
 
   private static final long WARM_UP_NANOS = MILLISECONDS.toNanos(800);
 
-  /** A replica that is back takes its lanes one at a time, so that a cold one is not swamped. */
-  private static final long BETWEEN_LANES_NANOS = MILLISECONDS.toNanos(400);
-
   /** A puller that is unfit only for a moment keeps its lane. */
   private static final long RELIEVE_UNFIT_NANOS = MILLISECONDS.toNanos(150);
 
@@ -52,7 +50,7 @@ public final class Duty {
    * @param round how many lanes its first choice of puller takes before this one
    */
   Duty(int round) {
-    this.relieveFitNanos = WARM_UP_NANOS + round * BETWEEN_LANES_NANOS;
+    this.relieveFitNanos = WARM_UP_NANOS + round * Placement.BETWEEN_LANES_NANOS;
   }
 
   public Role role() {

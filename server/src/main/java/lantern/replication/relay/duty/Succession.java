@@ -100,7 +100,7 @@ public final class Succession {
         && rank.fitness() == Fitness.FIT
         && rank.hearsMajority()
         && rank.turn() < context.topology().replicas(context.region()).size()
-        && !context.neighbourhood().health().evensLoadToTake(other.id());
+        && !context.neighbourhood().health().placement().evensLoadToTake(other.id());
   }
 
   private void takeOver(Peers peers) {

@@ -3,6 +3,7 @@ package lantern.replication.relay.pull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import lantern.replication.health.PullCapacity;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.RelayContext;
@@ -31,9 +32,8 @@ final class Choke {
   /** What has been seen of one parent since a moment. */
   private static final class Round {
     final RemoteSource parent;
-    final long sinceNanos;
+    final PullCapacity.Baseline start;
     final long backlogMillis;
-    final long growthMillis;
     long lastBacklogMillis;
     int looks;
     int unexplained;
@@ -41,24 +41,25 @@ final class Choke {
     int queuedAlone;
     int heldAlone;
 
-    Round(RemoteSource parent, long backlogMillis, long growthMillis, long nowNanos) {
+    Round(RemoteSource parent, long backlogMillis, PullCapacity.Baseline start) {
       this.parent = parent;
       this.backlogMillis = backlogMillis;
-      this.growthMillis = growthMillis;
       this.lastBacklogMillis = backlogMillis;
-      this.sinceNanos = nowNanos;
+      this.start = start;
     }
   }
 
   private final RelayContext context;
   private final LocalLane localLane;
   private final RemoteSources sources;
+  private final PullCapacity capacity;
   private @Nullable Round round;
 
   Choke(RelayContext context, LocalLane localLane, RemoteSources sources) {
     this.context = context;
     this.localLane = localLane;
     this.sources = sources;
+    this.capacity = context.neighbourhood().health().placement().pullCapacity();
   }
 
   /** Call it whenever the lane is tended. */
@@ -66,24 +67,25 @@ final class Choke {
     if (parent == null
         || !parent.link().inbound().limited()
         || !sources.isHeard(parent, nowNanos)) {
+      if (round != null) capacity.noteBacklog(localLane.id(), 0, 0);
       round = null;
       return;
     }
     long backlogMillis = parent.clockMillis() - localLane.lane().committed().clockMillis();
     if (round == null || !round.parent.equals(parent))
-      round = new Round(parent, backlogMillis, context.thinEnd().growthMillis(), nowNanos);
-    context.thinEnd().noteGrowth(backlogMillis - round.lastBacklogMillis);
+      round = new Round(parent, backlogMillis, capacity.start(nowNanos));
+    capacity.noteBacklog(localLane.id(), backlogMillis, backlogMillis - round.lastBacklogMillis);
     round.lastBacklogMillis = backlogMillis;
     round.looks++;
     if (parent.link().lacksRoom()) {
       if (context.routing().isKnownClear(parent.region())) round.unexplained++;
       else if (isClearNextDoor(parent)) round.heldAlone++;
     }
-    if (hasClearNeighbour(parent, nowNanos)) {
+    if (clearNeighbour(parent, nowNanos) instanceof RemoteSource other) {
       round.neighbourClear++;
-      if (parent.link().congestion().queueNanos() > QUEUE_NANOS) round.queuedAlone++;
+      if (queuesAlone(parent, other)) round.queuedAlone++;
     }
-    if (nowNanos - round.sinceNanos < ROUND_NANOS) return;
+    if (nowNanos - round.start.atNanos() < ROUND_NANOS) return;
 
     boolean fallsBehind =
         backlogMillis > Math.max(MIN_BACKLOG_MILLIS, round.backlogMillis - SHRINKING_MILLIS);
@@ -100,10 +102,7 @@ final class Choke {
     }
     sources.sampleNeighbourOf(round.parent, ROUND_NANOS + RelayTiming.POLL_NANOS, nowNanos);
     boolean isOwn = 4 * (round.unexplained + round.heldAlone) > 3 * round.looks;
-    // Lanes share a way in unevenly, so one may lose while they gain together.
-    boolean gains = context.thinEnd().growthMillis() - round.growthMillis <= -SHRINKING_MILLIS;
-    if (!sources.forgive(nowNanos) && isOwn && !gains)
-      context.thinEnd().found(round.sinceNanos, nowNanos);
+    if (!sources.forgive(nowNanos) && isOwn) capacity.measure(round.start, nowNanos);
   }
 
   private boolean isClearNextDoor(RemoteSource parent) {
@@ -111,14 +110,23 @@ final class Choke {
         .anyMatch(it -> it.hearsClearly(parent.region()));
   }
 
-  private boolean hasClearNeighbour(RemoteSource parent, long nowNanos) {
+  /**
+   * Each flow in the end takes a standing queue for distance, at a moment of its own. So the other
+   * may only seem clear, unless its round trip is the shorter.
+   */
+  private static boolean queuesAlone(RemoteSource parent, RemoteSource other) {
+    return parent.link().congestion().queueNanos() > QUEUE_NANOS
+        && parent.link().roundTripNanos() > other.link().roundTripNanos() + QUEUE_NANOS;
+  }
+
+  private @Nullable RemoteSource clearNeighbour(RemoteSource parent, long nowNanos) {
     for (var other : sources.all()) {
       if (!other.equals(parent)
           && other.region().equals(parent.region())
           && !sources.isAvoided(other)
           && sources.isHeard(other, nowNanos)
-          && other.link().isClear()) return true;
+          && other.link().isClear()) return other;
     }
-    return false;
+    return null;
   }
 }

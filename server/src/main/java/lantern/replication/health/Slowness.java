@@ -5,11 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Whether this replica should hold duties. It falls sick when its work waits far longer than on
- * most neighbours. A wait that they share is the load's doing, and moving duties would only add to
- * it. It is well once it has kept up with them for a probation, which doubles with each relapse.
+ * The evidence that this replica's work waits far longer than on most neighbours. A wait that they
+ * share is the load's doing, and moving duties would only add to it.
  */
-final class Sickness {
+final class Slowness {
   private static final Limit SLOW_PROCESSOR = new Limit(3, MILLISECONDS.toNanos(10));
   private static final Limit SLOW_DISK = new Limit(3, MILLISECONDS.toNanos(100));
 
@@ -39,71 +38,50 @@ final class Sickness {
   private static final Limit KEEPING_UP = new Limit(1, MICROSECONDS.toNanos(300));
 
   private static final long KEEP_UP_FOR_NANOS = SECONDS.toNanos(4);
-  private static final long PROBATION_MIN_NANOS = SECONDS.toNanos(8);
-
-  /** After this long it is tried again, even if it has not quite kept up. */
-  private static final long PROBATION_MAX_NANOS = SECONDS.toNanos(128);
 
   private final Evidence slowProcessor;
   private final Evidence slowAmongQuick;
   private final Evidence slowDisk;
   private final Evidence keepingUp;
   private final long warmAtNanos;
-  private Stall cause = Stall.NONE;
-  private long sickAtNanos;
-  private long provenAtNanos;
-  private long wellSinceNanos;
-  private long probationNanos = PROBATION_MIN_NANOS;
 
-  Sickness(long nowNanos) {
+  Slowness(long nowNanos) {
     this.slowProcessor = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
     this.slowAmongQuick =
         new Evidence(SLOW_AMONG_QUICK.marginNanos() / 2, SLOW_AMONG_QUICK_FOR_NANOS, nowNanos);
     this.warmAtNanos = nowNanos + WARM_UP_NANOS;
     this.slowDisk = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
     this.keepingUp = new Evidence(KEEPING_UP.marginNanos() / 2, KEEP_UP_FOR_NANOS, nowNanos);
-    this.wellSinceNanos = nowNanos - PROBATION_MAX_NANOS;
   }
 
   /**
-   * @param found what makes it sick whatever its waits, if anything
+   * @param isExcused its waits have a cause that is no fault of the host's
    */
-  void judge(Waits own, int duties, Usual usual, Stall found, long nowNanos) {
-    long ownNanos = own.processorNanos();
+  void note(HostJudge.OwnFigures own, Usual usual, boolean isExcused, long nowNanos) {
+    var waits = isExcused ? Waits.NONE : own.waits();
+    long ownNanos = waits.processorNanos();
     var median = usual.median();
-    slowProcessor.note(excessNanos(ownNanos, duties, usual), nowNanos);
-    boolean isComparable = nowNanos >= warmAtNanos && duties <= Math.max(1, usual.duties());
+    slowProcessor.note(excessNanos(ownNanos, own.duties(), usual), nowNanos);
+    boolean isComparable = nowNanos >= warmAtNanos && own.duties() <= Math.max(1, usual.duties());
     slowAmongQuick.note(
         SLOW_AMONG_QUICK.excessNanos(isComparable ? ownNanos : 0, usual.barNanos()), nowNanos);
-    slowDisk.note(SLOW_DISK.excessNanos(own.diskNanos(), median.diskNanos()), nowNanos);
-    keepingUp.note(-KEEPING_UP.excessNanos(ownNanos, median.processorNanos()), nowNanos);
-    var proven = found == Stall.HUNG_DISK ? found : provenOr(found);
-    if (proven != Stall.NONE) {
-      if (cause == Stall.NONE) {
-        sickAtNanos = ownNanos;
-        startProbation(nowNanos);
-      }
-      cause = proven;
-      provenAtNanos = nowNanos;
-    } else if (cause != Stall.NONE && isProbationOver(nowNanos)) {
-      cause = Stall.NONE;
-      sickAtNanos = 0;
-      wellSinceNanos = nowNanos;
-    }
+    slowDisk.note(SLOW_DISK.excessNanos(waits.diskNanos(), median.diskNanos()), nowNanos);
+    keepingUp.note(
+        -KEEPING_UP.excessNanos(own.waits().processorNanos(), median.processorNanos()), nowNanos);
   }
 
-  /** Why it is sick, through its probation too. */
-  Stall cause() {
-    return cause;
+  Stall proven() {
+    if (slowProcessor.isProof() || slowAmongQuick.isProof()) return Stall.PROCESSOR;
+    return slowDisk.isProof() ? Stall.SLOW_DISK : Stall.NONE;
   }
 
   boolean isKeepingUp() {
     return keepingUp.isProof();
   }
 
-  /** Its wait for a processor when it fell sick; 0 while it is well. */
-  long sickAtNanos() {
-    return sickAtNanos;
+  /** Its work waits too long even while the process runs, and its neighbours have time to spare. */
+  static boolean isStarved(HostJudge.OwnFigures own, Usual usual) {
+    return !usual.areSomeStrained() && excessNanos(own.runningWaitNanos(), own.duties(), usual) > 0;
   }
 
   /**
@@ -115,20 +93,5 @@ final class Sickness {
     long excessNanos =
         SLOW_PROCESSOR.excessNanos((long) (ownNanos / load / load), usual.barNanos());
     return usual.areSomeStrained() ? Math.min(excessNanos, STRAINED_EXCESS_NANOS) : excessNanos;
-  }
-
-  private Stall provenOr(Stall otherwise) {
-    if (slowProcessor.isProof() || slowAmongQuick.isProof()) return Stall.PROCESSOR;
-    return slowDisk.isProof() ? Stall.SLOW_DISK : otherwise;
-  }
-
-  private void startProbation(long nowNanos) {
-    boolean isRelapse = nowNanos - wellSinceNanos < PROBATION_MAX_NANOS;
-    probationNanos =
-        isRelapse ? Math.min(2 * probationNanos, PROBATION_MAX_NANOS) : PROBATION_MIN_NANOS;
-  }
-
-  private boolean isProbationOver(long nowNanos) {
-    return nowNanos - provenAtNanos >= (keepingUp.isProof() ? probationNanos : PROBATION_MAX_NANOS);
   }
 }

@@ -1,0 +1,109 @@
+package lantern.replication.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The evidence that this replica stays so far behind most neighbours that its viewers should use
+ * those. A backlog that the neighbours had too is no evidence while this replica gains on it.
+ */
+final class LagEvidence {
+  private static final Limit LAG = new Limit(2, MILLISECONDS.toNanos(150));
+
+  /** Among strained neighbours any replica's lanes may be late for a while, sick or not. */
+  private static final Limit LAG_AMONG_STRAINED = new Limit(4, MILLISECONDS.toNanos(2000));
+
+  /** Time enough to catch up after a pause, or after a split has healed. */
+  private static final long PROVEN_IN_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** A starved host that loses ground will not catch up, so its proof is this much quicker. */
+  private static final int STARVED_HASTE = 4;
+
+  /** A usual lag over this is a shared backlog. Work on one may also stand still for this long. */
+  private static final long BACKLOG_NANOS = SECONDS.toNanos(1);
+
+  /** To gain on a backlog is to clear a second of it in this many. */
+  private static final int GAIN_ONE_IN = 10;
+
+  private final Evidence lanes;
+  private final Evidence viewers;
+
+  /** By the key of a lag, how much may be left by now of a backlog that was shared. */
+  private final Map<String, Long> sharedNanos = new HashMap<>();
+
+  private final WaitMeter recentExcess = new WaitMeter();
+  private boolean isOverLimit;
+  private boolean isExcused;
+  private long notedAtNanos;
+
+  LagEvidence(long nowNanos) {
+    this.lanes = new Evidence(LAG.marginNanos(), PROVEN_IN_NANOS, nowNanos);
+    this.viewers = new Evidence(LAG.marginNanos(), PROVEN_IN_NANOS, nowNanos);
+    this.notedAtNanos = nowNanos;
+  }
+
+  /**
+   * @param wasBehind then strain excuses nothing, since its own viewers' move may be the cause
+   */
+  void note(
+      HostJudge.OwnFigures reading,
+      Usual usual,
+      boolean wasBehind,
+      boolean isStarved,
+      long nowNanos) {
+    var own = reading.waits();
+    var lanesLimit = usual.isStrained() && !wasBehind ? LAG_AMONG_STRAINED : LAG;
+    long lanesNanos = -LAG.marginNanos();
+    long viewersNanos = lanesNanos;
+    isExcused = reading.gainsOn().stream().anyMatch(home -> sharedNanos.getOrDefault(home, 0L) > 0);
+    sharedNanos.keySet().retainAll(own.lagNanos().keySet());
+    for (String key : own.lagNanos().keySet()) {
+      if (key.equals(Waits.VIEWERS)) viewersNanos = excessNanos(key, own, usual, LAG, nowNanos);
+      else lanesNanos = Math.max(lanesNanos, excessNanos(key, own, usual, lanesLimit, nowNanos));
+    }
+    long worstNanos = Math.max(0, Math.max(lanesNanos, viewersNanos));
+    isOverLimit = worstNanos > 0;
+    int haste = isStarved && worstNanos > recentExcess.nanos() ? STARVED_HASTE : 1;
+    lanes.note(lanesNanos, haste, nowNanos);
+    viewers.note(viewersNanos, haste, nowNanos);
+    recentExcess.note(worstNanos, nowNanos - notedAtNanos);
+    notedAtNanos = nowNanos;
+  }
+
+  private long excessNanos(String key, Waits own, Usual usual, Limit limit, long nowNanos) {
+    long ownNanos = own.lagNanos(key);
+    long usualNanos = usual.median().lagNanos(key);
+    long excessNanos = limit.excessNanos(ownNanos, usualNanos);
+    long leftNanos = sharedNanos.getOrDefault(key, 0L) - (nowNanos - notedAtNanos) / GAIN_ONE_IN;
+    boolean isShared = excessNanos <= 0 && usualNanos > BACKLOG_NANOS && usualNanos < Waits.UNKNOWN;
+    leftNanos = isShared ? ownNanos : Math.clamp(leftNanos, 0, ownNanos);
+    sharedNanos.put(key, leftNanos);
+    if (excessNanos <= 0 || leftNanos == 0) return excessNanos;
+    isExcused = true;
+    return Math.min(excessNanos, ownNanos - leftNanos - BACKLOG_NANOS);
+  }
+
+  boolean areLanesBehind() {
+    return lanes.isProof();
+  }
+
+  boolean areViewersBehind() {
+    return viewers.isProof();
+  }
+
+  boolean isGone() {
+    return lanes.isGone() && viewers.isGone() && !isOverLimit;
+  }
+
+  boolean isOverLimit() {
+    return isOverLimit;
+  }
+
+  /** It gains on a backlog that its neighbours had too, and trails them in nothing else. */
+  boolean isCatchingUp() {
+    return isExcused && !isOverLimit;
+  }
+}
