@@ -46,7 +46,6 @@ import lantern.replication.relay.state.PullWindow;
 import lantern.replication.relay.state.RelayContext;
 import lantern.replication.relay.state.RelayCounters;
 import lantern.replication.relay.state.RelayReport;
-import lantern.replication.relay.state.ThinEnd;
 import lantern.replication.wan.Wan;
 import lantern.replication.wan.WanLink;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +107,6 @@ public final class Relay implements Endpoint, Wan.Listener {
             new Routing(self, topology, wan, health.routing(), nowNanos),
             new LinkScheduler(),
             new DiskThrottle(nowNanos),
-            new ThinEnd(),
             reserve,
             new Encoder<>(RelayCodec::write));
     this.tickAtNanos = nowNanos;

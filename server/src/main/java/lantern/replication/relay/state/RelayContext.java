@@ -23,6 +23,5 @@ public record RelayContext(
     Routing routing,
     LinkScheduler scheduler,
     DiskThrottle throttle,
-    ThinEnd thinEnd,
     PullWindow.Reserve reserve,
     Encoder<RelayMessage> encoder) {}

@@ -53,7 +53,7 @@ class ChildTest {
     var context =
         new RelayContext(
             PARENT, LISBON, null, null, null, random, null, parent, null, null, throttle, null,
-            null, null);
+            null);
     child = new Child(parent.link(PULLER), lane, new LaneRate(lane), context, 0);
     child.receive(new Order(1, Entry.NONE.logId(), Offsets.startOf(1), Stop.NO, 999, 0, false), 0);
     child.tick(0);
