@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
@@ -113,7 +112,6 @@ public class FailoverTest {
 
   /** Each lane waits for its preferred leader, which may itself hold one that is another's. */
   @Test
-  @KnownBug("uneven-leaders")
   void leadersEndEvenWhoeverWonTheFirstElections() {
     for (int seed = 100; seed < 112; seed++) {
       try (var world = World.running(Settings.of(5).withLanes(8), seed)) {
