@@ -29,6 +29,7 @@ import lantern.base.log.LogId;
 import lantern.base.log.Room;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.Endpoint;
+import lantern.base.peer.Metronome;
 import lantern.base.peer.Network;
 import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
@@ -84,6 +85,7 @@ public final class Replica {
   private final Column column;
   private final Keepers keepers;
   private final ForeignLanes foreignLanes;
+  private final ApplyRounds rounds;
   private final Upgrade upgrade;
   private Phase phase = new Phase.Starting();
   private boolean wasOvertaken;
@@ -165,6 +167,7 @@ public final class Replica {
             nowNanos);
     foreignLanes = new ForeignLanes(column, listed.foreign(), keepers, relay, nowNanos);
     topology.follow(atNanos -> foreignLanes.list(listed.foreign(), atNanos), nowNanos);
+    rounds = new ApplyRounds(lanes, homeLanes, consensus::leads, Metronome.of(topology, region));
     var notices = health.control().openChannel();
     upgrade = new Upgrade(self, topology, levels, consensus::foundedAt, notices, wan, nowNanos);
     health.consensus().deliverTo(consensus);
@@ -249,8 +252,7 @@ public final class Replica {
     }
     upgrade.turn(nowNanos);
     consensus.advance(phase instanceof Phase.Serving, nowNanos);
-    boolean moreToApply = false;
-    for (var lane : lanes) moreToApply |= lane.apply();
+    boolean moreToApply = rounds.apply(nowNanos);
     next = Math.min(next, publishing.turn(nowNanos));
     next = Math.min(next, consensus.turn(nowNanos));
     next = Math.min(next, rollCall.turn(nowNanos));
@@ -259,7 +261,7 @@ public final class Replica {
     wasOvertaken = isOvertaken(nowNanos);
     foreignLanes.turn(isStaying(), health.isAnyServing(), nowNanos);
     next = Math.min(next, wan.flush(nowNanos));
-    return moreToApply ? nowNanos : next;
+    return moreToApply ? nowNanos : Math.min(next, rounds.finish(nowNanos));
   }
 
   /** Why this replica takes no clients. Once it has caught up, only its own trouble ends that. */

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import lantern.base.batch.PartUnpacker;
 import lantern.base.cluster.Region;
+import lantern.base.peer.Metronome;
 import lantern.base.peer.WireReader;
 import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topic;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class ColumnSource {
   private static final System.Logger LOG = System.getLogger(ColumnSource.class.getName());
   private static final long REMIND_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Well under the silence, or the lag, for which a replica is left. */
+  private static final long FALTERS_NANOS = MILLISECONDS.toNanos(150);
 
   /** With this many reads unanswered, the consumer is in a storm. */
   private static final int STORM_READS = 500;
@@ -177,20 +181,32 @@ final class ColumnSource {
     }
     setReachable(active != null && nowNanos - heardAtNanos <= Failover.GIVE_UP_NANOS);
     for (var contact : failover.contacts()) {
-      if (nowNanos - contact.remindAtNanos >= 0) remind(contact, nowNanos);
+      if (nowNanos - contact.remindAtNanos >= 0 || mayBeNeeded(contact, nowNanos)) {
+        remind(contact, nowNanos);
+      }
     }
     return move.filter(_ -> before != null).map(Failover.Move::reason);
+  }
+
+  /** A spare is asked on each review while the active replica falters, so a move has fresh news. */
+  private boolean mayBeNeeded(Contact spare, long nowNanos) {
+    var active = failover.active();
+    if (active == null || spare.equals(active) || spare.silenceNanos(nowNanos) > 0) return false;
+    return active.silenceNanos(nowNanos) > FALTERS_NANOS
+        || spare.leadNanos(active, home -> lagNanos(active, home, nowNanos), nowNanos)
+            > FALTERS_NANOS;
   }
 
   /** Tells a replica whether it is in use, and how the consumer stands. */
   void remind(Contact contact, long nowNanos) {
     if (!contact.link.isUp()) return;
-    contact.remindAtNanos = nowNanos + REMIND_NANOS;
+    contact.remindAtNanos = Metronome.next(REMIND_NANOS, nowNanos);
+    contact.noteAsked(!contact.equals(failover.active()), nowNanos);
     contact.batcher.add(
         contact.equals(failover.active())
             ? new SliceRequest.Attach(census.get(), share.consumer())
             : new SliceRequest.StandBy(
-                share.consumer(), contact.leftFor == Failover.Reason.CROWDED),
+                share.consumer(), contact.leftFor == Failover.Reason.CROWDED, true),
         nowNanos);
   }
 

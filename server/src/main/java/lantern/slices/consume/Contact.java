@@ -42,12 +42,19 @@ final class Contact {
   private SliceReply.Status status = new SliceReply.Status(Fitness.NOT_READY, 0, Map.of());
   private boolean servesShare;
 
+  /** It has been told that it is a spare, and so need speak only when it is asked. */
+  private boolean isOnStandby;
+
+  /** When it was last asked while it owed no answer. */
+  private long askedAtNanos;
+
   Contact(Link link, Share share, long nowNanos) {
     this.link = link;
     this.share = share;
     this.batcher = new FrameBatcher<>(link, SliceRequest::writeTo);
     this.dialledAtNanos = nowNanos;
     this.remindAtNanos = nowNanos;
+    this.askedAtNanos = nowNanos;
   }
 
   SliceReply.Status status() {
@@ -59,8 +66,22 @@ final class Contact {
     servesShare = latest.serves(share.lanes());
   }
 
+  void noteAsked(boolean toStandBy, long nowNanos) {
+    if (owesNothing()) askedAtNanos = nowNanos;
+    isOnStandby = toStandBy;
+  }
+
+  /** For how long it has said nothing though it should have. */
+  long silenceNanos(long nowNanos) {
+    return owesNothing() ? 0 : Math.min(link.silenceNanos(nowNanos), nowNanos - askedAtNanos);
+  }
+
+  private boolean owesNothing() {
+    return isOnStandby && link.heardAtNanos() - askedAtNanos > 0;
+  }
+
   boolean isAnswering(long nowNanos) {
-    return link.isUp() && link.silenceNanos(nowNanos) < QUIET_NANOS;
+    return link.isUp() && silenceNanos(nowNanos) < QUIET_NANOS;
   }
 
   /**
@@ -92,7 +113,7 @@ final class Contact {
 
   /** The replica's own lag. Silence adds to it, and a report that queued behind slices does not. */
   long lagNanos(Region home, long nowNanos) {
-    return with(home).lagNanos() + link.silenceNanos(nowNanos);
+    return with(home).lagNanos() + silenceNanos(nowNanos);
   }
 
   /**
@@ -113,7 +134,15 @@ final class Contact {
     return ours - theirs;
   }
 
+  boolean hasYetToHearAHomeOf(Contact other) {
+    return share.homes().stream().anyMatch(home -> other.hasHeard(home) && !hasHeard(home));
+  }
+
+  private boolean hasHeard(Region home) {
+    return with(home).lagNanos() < SliceReply.Home.NEVER_HEARD.lagNanos();
+  }
+
   private boolean hears(Region home) {
-    return !with(home).isCutOff() && with(home).lagNanos() < SliceReply.Home.NEVER_HEARD.lagNanos();
+    return !with(home).isCutOff() && hasHeard(home);
   }
 }

@@ -27,6 +27,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
+import lantern.base.peer.Metronome;
 import lantern.base.peer.Network;
 import lantern.base.peer.TaskQueue;
 import lantern.base.peer.WireReader;
@@ -356,7 +357,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
 
   private void tick(long nowNanos) {
     boolean hasSlept = nowNanos - tickAtNanos > PAUSE_NANOS;
-    tickAtNanos = nowNanos + TICK_NANOS;
+    tickAtNanos = Metronome.next(TICK_NANOS, nowNanos);
     // After a pause of its own every link seems silent, until the sockets have been read.
     if (hasSlept) {
       sources.forEach(source -> source.notePause(nowNanos));

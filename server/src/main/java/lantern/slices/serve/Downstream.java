@@ -52,6 +52,7 @@ final class Downstream {
   private final TaskQueue inbox;
   private final Desertions desertions;
   private final Topics.Reader reader;
+  private final StatusSchedule statuses = new StatusSchedule();
 
   /** Changes to the filter, and urgent reads. */
   private final ArrayDeque<SliceRequest.DeferredRequest> deferredRequests = new ArrayDeque<>();
@@ -96,10 +97,12 @@ final class Downstream {
   void receive(SliceRequest request, long nowNanos) {
     switch (request) {
       case SliceRequest.Attach(Census latest, SliceConsumer who) -> {
+        statuses.asked(false);
         census = latest;
         consumer = who;
       }
-      case SliceRequest.StandBy(SliceConsumer who, boolean wasCrowded) -> {
+      case SliceRequest.StandBy(SliceConsumer who, boolean wasCrowded, boolean polls) -> {
+        statuses.asked(polls);
         consumer = who;
         if (census != null && !wasCrowded) desert(nowNanos);
         if (census != null) leave();
@@ -157,6 +160,10 @@ final class Downstream {
   void send(SliceReply reply, long nowNanos) {
     if (reply instanceof SliceReply.Slice slice) sliceCreditBytes -= slice.creditBytes();
     batcher.add(reply, nowNanos);
+  }
+
+  void report(SliceReply.Status status, long nowNanos) {
+    if (statuses.tryTell(status, nowNanos)) send(status, nowNanos);
   }
 
   /** Ends a turn. Returns whether pages wait only for the link to take what it has. */

@@ -1,6 +1,5 @@
 package lantern.slices.serve;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -23,6 +22,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.log.LogId;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
+import lantern.base.peer.Metronome;
 import lantern.base.peer.TaskQueue;
 import lantern.base.peer.WireReader;
 import lantern.base.seal.SealDesk;
@@ -45,20 +45,6 @@ public final class SliceService implements Endpoint {
   private static final long REPORT_EVERY_NANOS = MILLISECONDS.toNanos(50);
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(2);
-
-  // A pass costs a write to each gateway, so the more there are, the more entries wait to share
-  // one.
-  private static final long PASS_NANOS_PER_GATEWAY = MICROSECONDS.toNanos(500);
-
-  /** Every replica of a large region feeds some neighbours, and pays for each packet both ways. */
-  private static final long PASS_NANOS_PER_NEIGHBOUR = MICROSECONDS.toNanos(1500);
-
-  private static final long MAX_PASS_NANOS = MILLISECONDS.toNanos(10);
-
-  /** When processors are short, passes rest longer by so many times the wait for one. */
-  private static final int TIMES_LATE = 4;
-
-  private static final long MAX_LATE_NANOS = MILLISECONDS.toNanos(4);
 
   /** Watches and reads: some milliseconds of them, so that a storm delays no slice by more. */
   private static final int CHORES_PER_TURN = 2048;
@@ -118,28 +104,23 @@ public final class SliceService implements Endpoint {
   private final Departures departures = new Departures();
   private final Desertions desertions = new Desertions();
   private long reportAtNanos;
-  private long passAtNanos;
-  private long restNanos;
+  private final Metronome beat;
 
-  /** How late the passes that were due have lately begun. */
-  private long lateNanos;
+  /** Some consumer is behind, and has room for more. */
+  private boolean isCatchingUp;
 
   private final AtomicBoolean hasNews = new AtomicBoolean();
-
-  /** The next pass has its time already, so news need not wake the thread. */
-  private volatile boolean isResting;
-
   private volatile List<Attached> attached = List.of();
 
   /**
    * @param wake asks, from any thread, for a turn soon
    */
-  public SliceService(Source source, Runnable wake, long nowNanos) {
+  public SliceService(Source source, Metronome beat, Runnable wake, long nowNanos) {
     this.source = source;
+    this.beat = beat;
     this.wake = wake;
     this.inbox = new TaskQueue(wake, POLL_NANOS);
     this.reportAtNanos = nowNanos;
-    this.passAtNanos = nowNanos;
     source.topology.follow(this::addLanes);
   }
 
@@ -162,13 +143,18 @@ public final class SliceService implements Endpoint {
 
   /** Says, from any thread, that some lane has applied entries. */
   public void noteApplied() {
-    if (!attached.isEmpty() && !hasNews.getAndSet(true) && !isResting) wake.run();
+    if (attached.isEmpty()) return;
+    hasNews.set(true);
+    wake.run();
   }
 
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
     var gateway = gateways.computeIfAbsent(link, _ -> admit(link, nowNanos));
+    boolean wasAttached = gateway.attached().isPresent();
     in.forEachMessage(message -> gateway.receive(SliceRequest.readFrom(message), nowNanos));
+    // One that has just moved here lags until it is told its positions.
+    if (!wasAttached && gateway.attached().isPresent()) reportAtNanos = nowNanos;
     workOffExcess(gateway, nowNanos);
   }
 
@@ -184,8 +170,9 @@ public final class SliceService implements Endpoint {
     boolean reports = nowNanos - reportAtNanos >= 0;
     if (reports) rotation.forEach(Slicer::mark);
     long waitNanos = inbox.drain(nowNanos);
-    if (reports || nowNanos - passAtNanos >= 0) pass(nowNanos);
-    if (isResting) waitNanos = Math.min(waitNanos, passAtNanos - nowNanos);
+    if (reports || isCatchingUp || !hasNews.get() || beat.isDue(nowNanos)) pass(nowNanos);
+    else waitNanos = Math.min(waitNanos, beat.offbeatAtNanos() - nowNanos);
+    if (isCatchingUp) waitNanos = 0;
     if (reports) report(nowNanos);
     for (var gateway : gateways.values()) {
       if (gateway.work(Math.ceilDiv(CHORES_PER_TURN, gateways.size()), nowNanos)) waitNanos = 0;
@@ -194,19 +181,12 @@ public final class SliceService implements Endpoint {
     return nowNanos + Math.min(waitNanos, reportAtNanos - nowNanos);
   }
 
-  /** Sends slices. After news, or while consumers lag, it sets the time of the next pass. */
+  /** Sends slices. News costs a write to each consumer, so it goes once a beat. */
   private void pass(long nowNanos) {
-    if (isResting)
-      lateNanos += (Math.clamp(nowNanos - passAtNanos, 0, MAX_LATE_NANOS) - lateNanos) / 16;
-    // In this order, news either is seen here or wakes the thread.
-    isResting = false;
-    boolean hadNews = hasNews.getAndSet(false);
-    boolean hasMore = false;
+    if (hasNews.getAndSet(false)) beat.spend(nowNanos);
+    isCatchingUp = false;
     rotation.add(rotation.removeFirst());
-    for (var slicer : rotation) hasMore |= slicer.turn(nowNanos);
-    isResting = hadNews || hasMore;
-    long pauseNanos = Math.min(MAX_PASS_NANOS, restNanos) + TIMES_LATE * lateNanos;
-    passAtNanos = nowNanos + (hadNews && !hasMore ? pauseNanos : 0);
+    for (var slicer : rotation) isCatchingUp |= slicer.turn(nowNanos);
   }
 
   private Downstream admit(Link link, long nowNanos) {
@@ -221,25 +201,20 @@ public final class SliceService implements Endpoint {
   private void report(long nowNanos) {
     dropThoseWhoLeft(nowNanos);
     attached = gateways.values().stream().flatMap(one -> one.attached().stream()).toList();
-    restNanos =
-        attached.stream()
-            .mapToLong(
-                one -> one.consumer.isReplica() ? PASS_NANOS_PER_NEIGHBOUR : PASS_NANOS_PER_GATEWAY)
-            .sum();
     var homes = new LinkedHashMap<Region, SliceReply.Home>();
     source.topology.regions().forEach(home -> homes.put(home, standingWith(home, nowNanos)));
     var consumers = source.consumers.get();
     source.noteConsumersOfAll.accept(
         consumers.stream().anyMatch(one -> one.consumer.columns() <= 1));
     int load = consumers.size() + desertions.recent(nowNanos);
-    var status = new SliceReply.Status(source.fitness.get(), load, homes);
-    long room = source.watches.roomToShare(consumers.size());
+    var status =
+        new SliceReply.Status(source.fitness.get(), load, homes)
+            .withRoomFor(source.watches.roomToShare(consumers.size()))
+            .with(source.electorate.get());
     for (var slicer : rotation) slicer.tell(nowNanos);
     rotation.forEach(Slicer::dispute);
-    for (var gateway : gateways.values()) {
-      gateway.send(status.withRoomFor(room).with(source.electorate.get()), nowNanos);
-    }
-    reportAtNanos = nowNanos + (gateways.isEmpty() ? IDLE_NANOS : REPORT_EVERY_NANOS);
+    for (var gateway : gateways.values()) gateway.report(status, nowNanos);
+    reportAtNanos = Metronome.next(gateways.isEmpty() ? IDLE_NANOS : REPORT_EVERY_NANOS, nowNanos);
   }
 
   /** Dropping a filter reads every table through, so only one is dropped at a time. */

@@ -19,6 +19,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.cluster.Voters;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
+import lantern.base.peer.Metronome;
 import lantern.base.peer.Pipe;
 import lantern.base.seal.SealDesk;
 import lantern.base.serve.ServedTopics;
@@ -188,7 +189,7 @@ public final class GatewayRig {
               _ -> {},
               (_, _) -> {},
               new SealDesk(topology.regions()));
-      this.service = new SliceService(source, () -> {}, nowNanos);
+      this.service = new SliceService(source, Metronome.of(topology, HOME), () -> {}, nowNanos);
     }
 
     void kill() {

@@ -1,0 +1,53 @@
+package lantern.base.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+
+/**
+ * Lets a stage run at most once in each beat. Waking the next thread costs more than the work that
+ * it is handed, so under load work waits for company. After a quiet beat it goes at once.
+ *
+ * <p>Beats begin at multiples of their length on the monotonic clock. So all the stages of a
+ * process share them, and one stage's output finds the next stage's beat unspent.
+ */
+public final class Metronome {
+  private static final long SHORTEST_NANOS = MILLISECONDS.toNanos(5);
+
+  private final long beatNanos;
+  private long dueAtNanos = Long.MIN_VALUE;
+
+  private Metronome(long beatNanos) {
+    this.beatNanos = beatNanos;
+  }
+
+  /** A region with columns has a longer beat, since each one there costs packets of slices too. */
+  public static Metronome of(Topology topology, Region region) {
+    return new Metronome(SHORTEST_NANOS * (topology.columns(region).size() > 1 ? 2 : 1));
+  }
+
+  /** The next multiple of a period. Timers that are set by this share their wake-ups. */
+  public static long next(long periodNanos, long nowNanos) {
+    return (Math.floorDiv(nowNanos, periodNanos) + 1) * periodNanos;
+  }
+
+  public boolean isDue(long nowNanos) {
+    return nowNanos >= dueAtNanos;
+  }
+
+  /** Says that the stage has run in the present beat. */
+  public void spend(long nowNanos) {
+    dueAtNanos = next(beatNanos, nowNanos);
+  }
+
+  /** When the beat that was last spent ends. */
+  public long dueAtNanos() {
+    return dueAtNanos;
+  }
+
+  /** By then the stage before this one has had its part of the next beat. */
+  public long offbeatAtNanos() {
+    return dueAtNanos + beatNanos / 2;
+  }
+}
