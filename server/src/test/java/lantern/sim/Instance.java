@@ -14,12 +14,14 @@ import lantern.base.cluster.Topology;
 import lantern.base.config.HeapPlan;
 import lantern.base.log.Lane;
 import lantern.base.peer.Endpoint;
+import lantern.base.peer.Metronome;
 import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
 import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.node.replica.Controls.Change;
+import lantern.node.replica.PublishInbox;
 import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
 import lantern.node.server.Heap;
@@ -38,6 +40,7 @@ public final class Instance extends Program {
   public final Machine machine;
   final Topology topology;
   public final Replica replica;
+  private final PublishInbox publishes;
   final DatagramSocket socket;
   public final Disk disk;
   final Indexes indexes;
@@ -94,6 +97,7 @@ public final class Instance extends Program {
             world.random.split(),
             () -> world.time.nowNanos() / 1_000_000 - machine.wallBehindMillis,
             nowNanos());
+    this.publishes = new PublishInbox(replica::publish, newBeat(), this::wake);
     world.orders.started(this);
     if (disk.column().count() > 1) {
       upstream = Upstream.ofReplica(upstreamParts(), machine.id, disk.column(), nowNanos());
@@ -180,7 +184,7 @@ public final class Instance extends Program {
 
   @Override
   void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
-    replica.publish(drafts, askedAtNanos, answer, nowNanos());
+    publishes.publish(drafts, askedAtNanos, answer);
   }
 
   @Override
@@ -211,7 +215,7 @@ public final class Instance extends Program {
               replica::noteOldGateways,
               (lane, theirs) -> replica.dispute(lane, theirs, nowNanos()),
               seals());
-      gateways = new SliceService(source, this::wake, nowNanos());
+      gateways = new SliceService(source, newBeat(), this::wake, nowNanos());
       indexes.whenApplied(gateways::noteApplied);
     }
     return gateways;
@@ -219,7 +223,7 @@ public final class Instance extends Program {
 
   @Override
   long work(long nowNanos) {
-    long nextNanos = replica.turn(nowNanos);
+    long nextNanos = Math.min(publishes.collect(nowNanos), replica.turn(nowNanos));
     disk.flush();
     indexes.flush();
     if (upstream != null) nextNanos = Math.min(nextNanos, upstream.turn(nowNanos));
@@ -236,6 +240,10 @@ public final class Instance extends Program {
       if (!ended) watcher.turned(this);
     }
     if (upstream != null && !ended) judgeSlices();
+  }
+
+  private Metronome newBeat() {
+    return Metronome.of(topology, machine.region);
   }
 
   private void noteDisk() {

@@ -11,6 +11,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.HeapPlan.Budget;
+import lantern.base.peer.Metronome;
 import lantern.node.net.AddressBook;
 import lantern.node.net.PeerNetwork;
 import lantern.slices.message.Electorate;
@@ -81,7 +82,11 @@ final class GatewayThreads {
               tls,
               AddressBook.none(),
               (topology, _, wake) ->
-                  new SliceService(source.apply(topology), wake, System.nanoTime())));
+                  new SliceService(
+                      source.apply(topology),
+                      Metronome.of(topology, topology.regionOf(self)),
+                      wake,
+                      System.nanoTime())));
     }
     threads.forEach(thread -> indexes.whenApplied(thread.core::noteApplied));
     threads.forEach(LinkThread::start);

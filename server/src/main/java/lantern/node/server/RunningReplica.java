@@ -34,6 +34,7 @@ import lantern.base.config.HeapPlan;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
+import lantern.base.peer.Metronome;
 import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
 import lantern.base.topic.Epoch;
@@ -43,6 +44,7 @@ import lantern.node.net.AddressBook;
 import lantern.node.net.NetworkReport;
 import lantern.node.net.PeerNetwork;
 import lantern.node.replica.Controls;
+import lantern.node.replica.PublishInbox;
 import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
 import lantern.replication.consensus.Retention;
@@ -64,6 +66,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   private final Optional<OtherColumns> others;
   private final PeerNetwork network;
   private final Replica replica;
+  private final PublishInbox publishes;
 
   private volatile Map<Region, Standing> standings = Map.of();
   private volatile boolean ready;
@@ -108,6 +111,8 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             random,
             System::currentTimeMillis,
             System.nanoTime());
+    var beat = Metronome.of(topology, topology.regionOf(self));
+    this.publishes = new PublishInbox(replica::publish, beat, core::wake);
   }
 
   private static Retention.Policy policyOf(Config config) {
@@ -151,7 +156,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   }
 
   private long turn(long nowNanos) {
-    long nextNanos = replica.turn(nowNanos);
+    long nextNanos = Math.min(publishes.collect(nowNanos), replica.turn(nowNanos));
     disk.flush();
     network.flush();
     indexes.flush();
@@ -183,7 +188,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
 
   @Override
   public void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
-    core.execute(nowNanos -> replica.publish(drafts, askedAtNanos, answer, nowNanos));
+    publishes.publish(drafts, askedAtNanos, answer);
   }
 
   @Override
