@@ -29,8 +29,11 @@ public sealed interface SliceRequest extends SliceMessage {
    * This replica is a spare, or has been left and can drop the gateway's filter. Also repeated.
    *
    * @param wasCrowded it was left only to even out the load
+   * @param polls it needs a status only in answer to this, or when there is news. A consumer of
+   *     0.5.0 needs every one.
    */
-  record StandBy(SliceConsumer consumer, boolean wasCrowded) implements SliceRequest {}
+  record StandBy(SliceConsumer consumer, boolean wasCrowded, boolean polls)
+      implements SliceRequest {}
 
   /** A storm brings these by the thousand, so they wait their turn behind the slices. */
   sealed interface DeferredRequest extends SliceRequest {}
@@ -123,9 +126,9 @@ public sealed interface SliceRequest extends SliceMessage {
         out.list(c.refused(), it -> out.text(it.project()).text(it.limit()).number(it.count()));
         write(c.warnings(), out);
       }
-      case StandBy(SliceConsumer consumer, boolean wasCrowded) -> {
+      case StandBy(SliceConsumer consumer, boolean wasCrowded, boolean polls) -> {
         consumer.writeTo(out.number(1));
-        out.flag(wasCrowded);
+        out.flag(wasCrowded).flag(polls);
       }
       case Filter(Verb verb, LaneId lane, List<TopicDigest> topics) ->
           SliceMessage.write(lane, out.number(2).choice(verb))
@@ -155,7 +158,7 @@ public sealed interface SliceRequest extends SliceMessage {
   static SliceRequest readFrom(WireReader in) {
     return switch (in.kind(8)) {
       case 0 -> readAttach(in);
-      case 1 -> new StandBy(SliceConsumer.readFrom(in), in.flag());
+      case 1 -> new StandBy(SliceConsumer.readFrom(in), in.flag(), in.hasMore() && in.flag());
       case 2 ->
           new Filter(
               in.choice(Verb.values()),
