@@ -28,7 +28,9 @@ final class WorkerWatch {
     awaitedBatches.clear();
     for (int number = 0; number < awaitedThrough.length; number++) {
       var lane = lanes.get(number);
-      awaitedThrough[number] = lane.log().committedThrough();
+      // An entry that waits for the next beat has not been handed to a worker yet.
+      long next = lane.index().appliedThrough() + 1;
+      awaitedThrough[number] = lane.index().isApplying() ? next : 0;
       lane.index().preparing().ifPresent(awaitedBatches::add);
     }
     isAwaiting = !isDone();

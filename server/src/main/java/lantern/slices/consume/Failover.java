@@ -167,7 +167,7 @@ final class Failover {
     hangUp(nowNanos);
     var spares = spares(nowNanos);
     commonLag.note(spares, nowNanos);
-    if (active != null && active.link.silenceNanos(nowNanos) < BEHIND_NANOS / 4) {
+    if (active != null && active.silenceNanos(nowNanos) < BEHIND_NANOS / 4) {
       commonWhenHeardNanos = commonLag.mostNanos();
     }
     findSpares(spares.size(), isDue, nowNanos);
@@ -179,7 +179,8 @@ final class Failover {
     boolean mayRebalance = isDue && isCalm && commonLag.mostNanos() < BEHIND_NANOS;
     var reason = reasonToTake(best, lagNanos, mayRebalance, nowNanos);
     if (reason.isEmpty()) return Optional.empty();
-    if (reason.get() == Reason.BEHIND) {
+    // One that has yet to hear a home was not put behind by its consumers.
+    if (reason.get() == Reason.BEHIND && active != null && !active.hasYetToHearAHomeOf(best)) {
       setPatience(patienceNanos * 2, nowNanos);
       steadyAtNanos = nowNanos + STEADY_NANOS;
     }
@@ -195,7 +196,7 @@ final class Failover {
     if (!active.isReady()) return Optional.of(Reason.NOT_READY);
     long excuseNanos = TIMES_COMMON_LAG * Math.max(commonWhenHeardNanos, commonLag.ownStallNanos());
     boolean isSilent =
-        active.link.silenceNanos(nowNanos) > Math.min(SILENT_NANOS, patienceNanos + excuseNanos);
+        active.silenceNanos(nowNanos) > Math.min(SILENT_NANOS, patienceNanos + excuseNanos);
     ToLongFunction<Region> inexcusableNanos =
         home -> {
           long nanos = lagNanos.applyAsLong(home);
