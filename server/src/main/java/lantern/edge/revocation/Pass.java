@@ -8,12 +8,13 @@ import lantern.base.cluster.Region;
 public abstract class Pass {
   final TokenId id;
   List<KeyInUse> keys = List.of();
-  long openedNanos;
+  final long waitsUntilNanos;
   boolean isOpen;
 
   private final Revocations revocations;
 
-  Pass(Revocations revocations, TokenId id) {
+  Pass(Revocations revocations, TokenId id, long patienceNanos) {
+    this.waitsUntilNanos = revocations.nowNanos() + patienceNanos;
     this.revocations = revocations;
     this.id = id;
   }

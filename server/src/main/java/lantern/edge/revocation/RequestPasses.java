@@ -1,5 +1,7 @@
 package lantern.edge.revocation;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +12,9 @@ import lantern.base.cluster.Region;
 /** Judges the tokens of HTTP requests. A backend sends the same one each time, so some are kept. */
 public final class RequestPasses {
   private static final int KEPT = 1024;
+
+  /** A publish is written within 3 s of its arrival, or never. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(2);
 
   /** What a token may do in one home. */
   public enum Ruling {
@@ -26,7 +31,7 @@ public final class RequestPasses {
     boolean isJudged;
 
     Kept(TokenId id) {
-      super(revocations, id);
+      super(revocations, id, PATIENCE_NANOS);
     }
 
     @Override

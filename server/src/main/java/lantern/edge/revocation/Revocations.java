@@ -1,6 +1,6 @@
 package lantern.edge.revocation;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -28,8 +28,11 @@ import lantern.edge.delivery.Session;
  * has revoked is void in all, so a home that was rebuilt on empty disks revives none.
  */
 public final class Revocations {
-  /** After this, a client gets {@code not_ready} for the homes that are still unknown. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(2500);
+  /** After this, a subscriber gets {@code not_ready} for the homes that are still unknown. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(6);
+
+  /** A home that has yet to be heard looks cut off, so that is believed only after this long. */
+  private static final long ALONE_NANOS = SECONDS.toNanos(5);
 
   final HeadFollowers heads;
   final RecentRevocations recent;
@@ -51,6 +54,7 @@ public final class Revocations {
   private boolean isStarting = true;
   private long nowNanos;
   private long tickedNanos;
+  private long aloneSinceNanos;
 
   /**
    * @param recentBytes for the table of recent revocations
@@ -80,7 +84,7 @@ public final class Revocations {
   public Pass guard(TokenId id, Session session, Runnable onRevoked) {
     session.awaitClearance();
     var pass =
-        new Pass(this, id) {
+        new Pass(this, id, PATIENCE_NANOS) {
           @Override
           void judged() {
             session.clear(this::knows);
@@ -97,10 +101,17 @@ public final class Revocations {
     return pass;
   }
 
+  /** Starts following the homes. A process with auth off never needs to. */
+  public void start() {
+    if (!homes.isEmpty()) return;
+    aloneSinceNanos = nowNanos;
+    tick();
+  }
+
   /** Call it before delivering, and at least once in each {@link Delivery#TICK}. */
   public void work(long nowNanos) {
     this.nowNanos = nowNanos;
-    // A process that is shown no token with a sub or a jti follows nothing.
+
     if (homes.isEmpty()) return;
     if (nowNanos - tickedNanos >= Delivery.TICK.toNanos() / 2) tick();
     else takeNews();
@@ -116,7 +127,7 @@ public final class Revocations {
   }
 
   boolean knows(Region home) {
-    return hasSecondOpinion && homes.get(home) instanceof HomeRevocations it && it.isKnown();
+    return hasSecondOpinion && isKnown(home);
   }
 
   void take(Revocation notice) {
@@ -129,14 +140,14 @@ public final class Revocations {
   }
 
   void open(Pass pass) {
-    if (homes.isEmpty() && pass.id.isRevocable()) tick();
+    if (pass.id.isRevocable()) start();
     var keys = new ArrayList<KeyInUse>(2);
     for (Claim claim : Claim.BOTH) {
       if (pass.id.key(claim) instanceof RevocationKey key) keys.add(use(key, pass.id.time(claim)));
     }
     for (KeyInUse user : keys) user.add(pass);
     pass.keys = List.copyOf(keys);
-    pass.openedNanos = nowNanos;
+
     pass.isOpen = true;
     if (pass.isRevoked()) pass.revoked();
     if (!pass.isOpen) return;
@@ -172,21 +183,30 @@ public final class Revocations {
     return pass.id.isRevocable()
         && !pass.isRevoked()
         && (isStarting || pass.awaitsLookup())
-        && nowNanos - pass.openedNanos < PATIENCE_NANOS;
+        && nowNanos - pass.waitsUntilNanos < 0;
   }
 
   private void takeNews() {
     heads.takeNews();
     for (var home : homes.values()) home.actOnGaps();
     if (isStarting) {
-      hasSecondOpinion |=
-          homes.values().stream().filter(HomeRevocations::isKnown).count() > 1
-              || homes.entrySet().stream()
-                  .allMatch(it -> it.getValue().isKnown() || freshness.of(it.getKey()).cutOff());
+      hasSecondOpinion = hasSecondOpinion || findsSecondOpinion();
       isStarting =
           !hasSecondOpinion || homes.values().stream().anyMatch(HomeRevocations::isBeingFetched);
     }
     for (Pass pass; (pass = voided.poll()) != null; ) if (pass.isOpen) pass.revoked();
+  }
+
+  private boolean findsSecondOpinion() {
+    var unknown = homes.keySet().stream().filter(home -> !isKnown(home)).toList();
+    int known = homes.size() - unknown.size();
+    if (known == 0 || !unknown.stream().allMatch(home -> freshness.of(home).cutOff()))
+      aloneSinceNanos = nowNanos;
+    return known > 1 || unknown.isEmpty() || nowNanos - aloneSinceNanos > ALONE_NANOS;
+  }
+
+  private boolean isKnown(Region home) {
+    return homes.get(home) instanceof HomeRevocations it && it.isKnown();
   }
 
   private void tick() {
