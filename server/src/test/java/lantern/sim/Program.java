@@ -38,8 +38,7 @@ public abstract class Program {
   /** When the turn that is under way will end. */
   long busyUntilNanos;
 
-  /** More of the client port's cores. Each is given the time in every turn. */
-  final List<LongConsumer> beforeDelivery = new ArrayList<>();
+  private final List<LongConsumer> beforeDelivery = new ArrayList<>();
 
   private final List<Runnable> unread = new ArrayList<>();
   private Delivery delivery;
@@ -116,6 +115,17 @@ public abstract class Program {
       delivery = new Delivery(topics(), this::standing, 2000, 14_000, this::wake, nowNanos());
     }
     return delivery;
+  }
+
+  /** Adds one of the client port's cores, which is given the time at least once in each tick. */
+  void addPortCore(LongConsumer core) {
+    if (beforeDelivery.isEmpty()) tickPort();
+    beforeDelivery.add(core);
+  }
+
+  private void tickPort() {
+    wake();
+    if (!ended) world.time.after(Delivery.TICK.toNanos(), this::tickPort);
   }
 
   /** Runs something on the core thread, now or when the process thaws. A turn follows. */

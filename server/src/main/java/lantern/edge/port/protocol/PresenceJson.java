@@ -1,0 +1,63 @@
+package lantern.edge.port.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import lantern.base.access.Grant;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
+import lantern.edge.presence.Attendee;
+import lantern.edge.presence.RosterWatches;
+
+/** Presence as a WebSocket's client speaks it. */
+public final class PresenceJson {
+  private PresenceJson() {}
+
+  public static Attendee.Person person(String user, Grant grant) {
+    return new Attendee.Person(quoted(user), grant.info() instanceof String info ? info : "null");
+  }
+
+  /** Joins, or tells the client why not. */
+  public static void join(ClientFrame.Join join, TopicNames names, Grant grant, RosterWatches to) {
+    try {
+      Topic topic = names.resolve(join.topic());
+      if (!grant.mayJoin(topic)) {
+        throw new Refusal(
+            ErrorCode.FORBIDDEN, "the token's presence patterns do not cover this topic");
+      }
+      String id = quoted(join.id());
+      if (join.id().isEmpty() || id.getBytes(UTF_8).length - 2 > Attendee.MAX_ID_BYTES) {
+        throw Refusal.badRequest("a join needs an id for its tab: a string of 1 to 64 bytes");
+      }
+      if (join.state().length > Attendee.MAX_STATE_BYTES) {
+        throw new Refusal(ErrorCode.TOO_LARGE, "a state is at most 256 bytes of JSON");
+      }
+      to.attendee.join(topic, id, new String(join.state(), UTF_8));
+    } catch (Refusal refusal) {
+      to.refuseJoin(join.topic(), refusal.code(), refusal.advice());
+    }
+  }
+
+  public static FrameJson roster(Topic topic, byte[] json) {
+    byte[] start = about("presence", topic.name()).toBytes();
+    byte[] text = Arrays.copyOf(start, start.length + json.length - 1);
+    System.arraycopy(json, 0, text, start.length, json.length - 1);
+    text[start.length] = ',';
+    return FrameJson.ofUnclosed(text);
+  }
+
+  /** It names its request, since the same topic may be subscribed to as well. */
+  public static FrameJson refusedJoin(Frame.Failure why) {
+    var json = about("error", String.valueOf(why.topic())).member("request", "join");
+    return FrameJson.ofUnclosed(HttpReply.error(json, why.code(), why.message()).toBytes());
+  }
+
+  private static JsonWriter about(String type, String topic) {
+    return new JsonWriter().open('{').member("type", type).member("topic", topic);
+  }
+
+  private static String quoted(String text) {
+    return '"' + JsonWriter.escape(text) + '"';
+  }
+}

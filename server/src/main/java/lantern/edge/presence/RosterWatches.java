@@ -1,0 +1,94 @@
+package lantern.edge.presence;
+
+import java.util.ArrayList;
+import java.util.List;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.Session;
+import lantern.edge.delivery.Start;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a connection's rosters through its session, and keeps their hidden topics from the client.
+ */
+public final class RosterWatches {
+  /** What presence needs of a connection. */
+  public interface Wire {
+    /** The JSON is an object, with {@code count} and perhaps {@code members}. */
+    void putRoster(Topic topic, byte[] json);
+
+    void putRefusedJoin(Frame.Failure why);
+
+    /** Asks the client for a sign of life. */
+    void probe();
+
+    /** Null if there is no room. The result gives it back, and must not keep the connection. */
+    @Nullable Runnable tryKeepPastClose(Topic topic, int bytes);
+  }
+
+  public final Attendee attendee;
+
+  final Wire wire;
+
+  private final Session session;
+
+  // Both wait in the session, among the answers to the client's own requests.
+  private final List<Frame.Failure> refusals = new ArrayList<>(0);
+  private final List<String> unwatched = new ArrayList<>(0);
+
+  public RosterWatches(Presence presence, Session session, Wire wire, Attendee.Person person) {
+    this.session = session;
+    this.wire = wire;
+    this.attendee = new Attendee(presence, this, person);
+  }
+
+  public void refuseJoin(String topic, ErrorCode code, String message) {
+    refusals.add(new Frame.Failure(code, message, topic));
+    session.say(refusals.getLast());
+  }
+
+  /** Call it with each of the session's frames. If it takes one, that must not be sent. */
+  public boolean takes(Frame frame) {
+    switch (frame) {
+      case Frame.Subscribed it when it.topic().isHidden() -> {
+        boolean isLeft = unwatched.contains(it.topic().name());
+        if (!isLeft && attendee.watching(it.topic()) && it.head() > 0 && it.at().seq() == it.head())
+          stepBack(it);
+      }
+      case Frame.Reset it when it.topic().isHidden() -> attendee.noteExpired(it.topic());
+      case Frame.Published it when it.topic().isHidden() -> {
+        if (attendee.take(it.topic(), it.data()) instanceof Topic to) wire.putRoster(to, it.data());
+      }
+      case Frame.Failure it when refusals.remove(it) -> wire.putRefusedJoin(it);
+      case Frame.Failure(ErrorCode code, String message, String topic)
+          when topic != null && code != ErrorCode.BAD_TOPIC && isHidden(topic) ->
+          attendee.expel(topic, code, message);
+      default -> {
+        return frame instanceof Frame.Unsubscribed(String topic) && unwatched.remove(topic);
+      }
+    }
+    return true;
+  }
+
+  void watch(Topic roster) {
+    session.subscribe(roster, new Start.Latest());
+  }
+
+  void unwatch(Topic roster) {
+    unwatched.add(roster.name());
+    session.unsubscribe(roster);
+  }
+
+  /** To the roster that was stored before it subscribed. */
+  private void stepBack(Frame.Subscribed from) {
+    unwatch(from.topic());
+    session.subscribe(
+        from.topic(), new Start.After(new Cursor(from.at().epoch(), from.head() - 1)));
+  }
+
+  private static boolean isHidden(String topic) {
+    return Topic.parse(topic).filter(Topic::isHidden).isPresent();
+  }
+}

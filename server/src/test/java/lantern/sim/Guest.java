@@ -1,0 +1,173 @@
+package lantern.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.Outlet;
+import lantern.edge.delivery.Session;
+import lantern.edge.presence.Attendee;
+import lantern.edge.presence.RosterWatches;
+
+/** A tab in one room, which joins again wherever it reconnects. Its state is a rising number. */
+public final class Guest implements Outlet, RosterWatches.Wire {
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(300);
+  private static final Pattern COUNT = Pattern.compile("\"count\":(\\d+)");
+  private static final Pattern MEMBER =
+      Pattern.compile("\\{\"user\":\"(\\w+)\",\"id\":\"tab\",\"info\":null,\"state\":(\\d+)}");
+
+  public final String user;
+  public final Set<String> everSeen = new HashSet<>();
+
+  /** Of its last roster. */
+  public Map<String, Integer> states = Map.of();
+
+  public int count;
+  public int rosters;
+  public Frame.Failure refusal;
+
+  final Topic room;
+  int state;
+
+  private final World world;
+  private final Gathering gathering;
+  private List<? extends Host> hosts;
+  private Program process;
+  private Session session;
+  private RosterWatches watches;
+  private boolean isIn = true;
+  private boolean hasJoined;
+
+  Guest(World world, Gathering gathering, Topic room, String user, List<? extends Host> hosts) {
+    this.world = world;
+    this.gathering = gathering;
+    this.room = room;
+    this.user = user;
+    this.hosts = hosts;
+    keepJoined();
+  }
+
+  public void changeState() {
+    if (!isIn) return;
+    state++;
+    hasJoined = false;
+  }
+
+  public void leave() {
+    if (isIn && session != null) watches.attendee.leave(room);
+    isIn = false;
+  }
+
+  /**
+   * @param silently its process sees no close, and gets no answer
+   */
+  public void vanish(boolean silently) {
+    if (!silently) disconnect();
+    isIn = false;
+  }
+
+  /** It connects again by itself. */
+  public void disconnect() {
+    if (session == null) return;
+    session.close();
+    session = null;
+    watches.attendee.end(true);
+  }
+
+  public void moveTo(Host host) {
+    hosts = List.of(host);
+    disconnect();
+  }
+
+  boolean isIn() {
+    return isIn;
+  }
+
+  boolean sees(Map<String, Integer> right) {
+    return count == right.size() && states.equals(count > 50 ? Map.of() : right);
+  }
+
+  private void keepJoined() {
+    if (!isIn) return;
+    world.time.after(RETRY_NANOS, this::keepJoined);
+    if (process != null && process.hasEnded()) disconnect();
+    if (session == null) connect(world.any(hosts).running());
+    if (session == null || hasJoined || process.isPaused()) return;
+    hasJoined = true;
+    watches.attendee.noteHeard();
+    watches.attendee.join(room, "\"tab\"", String.valueOf(state));
+  }
+
+  private void connect(Program next) {
+    if (next == null || next.isPaused() || !next.isReady()) return;
+    process = next;
+    hasJoined = false;
+    session = process.delivery().open(this, process.nowNanos());
+    var person = new Attendee.Person('"' + user + '"', "null");
+    watches = new RosterWatches(gathering.portOf(process), session, this, person);
+  }
+
+  @Override
+  public void putRoster(Topic topic, byte[] json) {
+    String text = new String(json, UTF_8);
+    count = Integer.parseInt(COUNT.matcher(text).results().findFirst().orElseThrow().group(1));
+    states = new TreeMap<>();
+    MEMBER
+        .matcher(text)
+        .results()
+        .forEach(it -> states.put(it.group(1), Integer.valueOf(it.group(2))));
+    Judge.require(
+        topic.equals(room) && states.size() == (count > 50 ? 0 : count),
+        "a roster lists each tab once, or has only a count");
+    gathering.shown(room, states);
+    everSeen.addAll(states.keySet());
+    rosters++;
+  }
+
+  @Override
+  public void putRefusedJoin(Frame.Failure why) {
+    refusal = why;
+    hasJoined = false;
+  }
+
+  @Override
+  public void probe() {
+    var asked = session;
+    world.time.after(
+        MILLISECONDS.toNanos(50),
+        () ->
+            process.input(
+                () -> {
+                  if (isIn && asked != null && asked.equals(session)) watches.attendee.noteHeard();
+                }));
+  }
+
+  @Override
+  public Runnable tryKeepPastClose(Topic topic, int bytes) {
+    return () -> {};
+  }
+
+  @Override
+  public void send(Frame frame) {
+    Judge.require(
+        watches.takes(frame) || frame instanceof Frame.Status || frame instanceof Frame.Ping,
+        "no client hears of a hidden topic");
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public boolean flush() {
+    return true;
+  }
+}

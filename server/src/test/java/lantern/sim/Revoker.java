@@ -1,0 +1,149 @@
+package lantern.sim;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import lantern.base.access.TokenId;
+import lantern.base.admission.PublishService;
+import lantern.base.cluster.Region;
+import lantern.base.meter.RevocationMeters;
+import lantern.base.topic.Epoch;
+import lantern.edge.revocation.RequestPasses;
+import lantern.edge.revocation.Revocation;
+import lantern.edge.revocation.Revocations;
+
+/** Revokes a world's tokens, and holds each use of one against the promise. */
+public final class Revoker {
+  private record Stored(Revocation revocation, Region home, long atNanos, List<Epoch> epochs) {}
+
+  record Port(Revocations revocations, RequestPasses requests) {}
+
+  public final RevocationMeters meters = new RevocationMeters();
+  public final List<TokenHolder> holders = new ArrayList<>();
+
+  /** For the processes that get their first client from now on. */
+  public long recentBytes = 1 << 20;
+
+  private final World world;
+  private final Map<Program, Port> ports = new HashMap<>();
+  private final List<Revocation> asked = new ArrayList<>();
+  private final List<Stored> stored = new ArrayList<>();
+
+  public Revoker(World world) {
+    this.world = world;
+  }
+
+  public TokenHolder hold(TokenId id, List<? extends Host> hosts) {
+    holders.add(new TokenHolder(world, this, id, hosts));
+    return holders.getLast();
+  }
+
+  /** One attempt. The result fills with the homes that say they have stored it. */
+  public Set<Region> revoke(Host via, Revocation revocation, List<Region> homes) {
+    var done = new HashSet<Region>();
+    if (!(via.running() instanceof Program process)) return done;
+    asked.add(revocation);
+    for (Region home : homes) {
+      var epochs = epochsOf(home);
+      revocation.storeIn(
+          home,
+          publisherOf(process),
+          process.nowNanos(),
+          failure -> {
+            if (failure.isPresent()) return;
+            done.add(home);
+            stored.add(new Stored(revocation, home, world.time.nowNanos(), epochs));
+            world.count("revocations stored");
+          });
+    }
+    return done;
+  }
+
+  /** Repeats it until those homes have stored it. */
+  public void insist(Host via, Revocation revocation, List<Region> homes) {
+    world.runUntil(
+        "a revocation is stored",
+        () -> {
+          var done = revoke(via, revocation, homes);
+          return world.time.run(SECONDS.toNanos(2), () -> done.size() == homes.size());
+        });
+  }
+
+  /** With no fault in force: every revoked token is out, and every other is served. */
+  public void requireSettled() {
+    world.runUntil(
+        "a revoked token is out everywhere, and others are in",
+        () ->
+            holders.stream()
+                .allMatch(it -> it.isOut() || (it.hasEveryTopic() && !isRevoked(it.id))));
+  }
+
+  /** As the port's threads reach the core. */
+  static PublishService publisherOf(Program process) {
+    return (drafts, askedAtNanos, answer) ->
+        process.world.time.after(
+            0, () -> process.input(() -> process.publish(drafts, askedAtNanos, answer)));
+  }
+
+  Port portOf(Program process) {
+    return ports.computeIfAbsent(process, this::open);
+  }
+
+  /** That process lets the token use that home's topics. */
+  void served(Program process, TokenId id, Region home) {
+    var asOfNanos = process.standing(home).asOfNanos();
+    if (asOfNanos.isEmpty() || !world.settings.steadyClocks()) return;
+    long dueNanos = process.host.toTrueNanos(asOfNanos.getAsLong()) - SECONDS.toNanos(1);
+    for (Stored it : stored) {
+      Judge.require(
+          !(it.home.equals(home) && it.atNanos < dueNanos && holdsAgainst(it, id)),
+          "a revoked token loses a home's topics within 1 s plus the lag");
+    }
+  }
+
+  void refused(TokenId id) {
+    Judge.require(
+        asked.stream().anyMatch(it -> voids(it, id)), "only a revoked token is refused as revoked");
+    world.count("revoked tokens refused");
+  }
+
+  private Port open(Program process) {
+    var revocations =
+        new Revocations(
+            () -> world.topology.regions(),
+            process.topics(),
+            process::standing,
+            recentBytes,
+            meters,
+            process::wake,
+            process.nowNanos());
+    process.addPortCore(revocations::work);
+    return new Port(revocations, new RequestPasses(revocations));
+  }
+
+  private boolean isRevoked(TokenId id) {
+    return stored.stream().anyMatch(it -> holdsAgainst(it, id));
+  }
+
+  /** One whose home has since lost its history holds only through the other homes. */
+  private boolean holdsAgainst(Stored it, TokenId id) {
+    return voids(it.revocation, id) && it.epochs.equals(epochsOf(it.home));
+  }
+
+  private static boolean voids(Revocation revocation, TokenId id) {
+    return revocation.key().equals(id.token())
+        || (revocation.key().equals(id.user()) && id.issuedAtSeconds() < revocation.before());
+  }
+
+  private List<Epoch> epochsOf(Region home) {
+    return world.topics.stream()
+        .filter(topic -> topic.home().equals(home))
+        .map(topic -> world.judge.newest(topic).last().epoch())
+        .toList();
+  }
+}

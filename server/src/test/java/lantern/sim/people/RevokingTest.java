@@ -1,0 +1,157 @@
+package lantern.sim.people;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static lantern.sim.Offboarding.token;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import lantern.base.access.TokenId;
+import lantern.base.cluster.FeatureLevel;
+import lantern.base.cluster.Levels;
+import lantern.edge.revocation.Revocation;
+import lantern.sim.Machine;
+import lantern.sim.Offboarding;
+import lantern.sim.Revoker;
+import lantern.sim.Settings;
+import lantern.sim.TokenHolder;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Two regions in columns, each with a gateway. Events last 2 s. */
+class RevokingTest {
+  private static final TokenId ANA = token("ana", null, 100);
+  private static final TokenId STOLEN = token("bo", "9f", 300);
+
+  @AutoClose
+  private final World world =
+      new World(Settings.of(3, 4).inColumns().withRetention(ofSeconds(2), ofMinutes(30)), 1);
+
+  private final Revoker revoker = new Revoker(world);
+
+  RevokingTest() {
+    world.topology.regions().forEach(world::addGateway);
+    world.settle().author.start(MILLISECONDS.toNanos(100));
+  }
+
+  private List<TokenHolder> everywhere(TokenId... ids) {
+    return Stream.of(ids)
+        .flatMap(id -> world.hosts().stream().map(host -> revoker.hold(id, List.of(host))))
+        .toList();
+  }
+
+  private void revokeBoth() {
+    for (var it : List.of(Revocation.ofUser("ana", 200), Revocation.ofToken("9f"))) {
+      revoker.insist(world.gateways.getFirst(), it, world.topology.regions());
+    }
+  }
+
+  private static int uses(List<TokenHolder> holders) {
+    return holders.stream().mapToInt(it -> it.uses).sum();
+  }
+
+  @Test
+  void openConnectionsEndEverywhereAndOthersNoticeNothing() {
+    var revoked = everywhere(ANA, STOLEN, token("ana", null, 0));
+    var others = everywhere(token("ana", null, 200), token("bo", "a0", 100));
+    revoker.requireSettled();
+    world.runFor(ofSeconds(2));
+    revokeBoth();
+    world.runFor(ofSeconds(1));
+    assertTrue(revoked.stream().allMatch(TokenHolder::isOut));
+    assertTrue(others.stream().allMatch(it -> it.refusals == 0 && it.hasEveryTopic()));
+    assertEquals(
+        0, revoker.meters.lookups.sum(), "a process that saw every notice looks nothing up");
+  }
+
+  @Test
+  void itOutlivesRetentionEveryDiskAndEveryProcess() {
+    revokeBoth();
+    var revoked = everywhere(ANA, STOLEN);
+    world.runFor(ofSeconds(30));
+    int uses = uses(revoked);
+    for (var machine : world.machines) {
+      machine.wipe();
+      world.settle().runFor(ofSeconds(3));
+    }
+    world.machines.forEach(Machine::cutPower);
+    world.gateways.forEach(it -> it.kill(true));
+    world.settle().runFor(ofSeconds(3));
+    assertEquals(uses, uses(revoked));
+  }
+
+  @Test
+  void aHomeThatIsRebuiltOnEmptyDisksRevivesNoToken() {
+    revokeBoth();
+    world.runFor(ofSeconds(2));
+    var revoked = everywhere(ANA, STOLEN);
+    var other = everywhere(token("cy", null, 100));
+    world.judge.excuseLoss(world.in(0).getFirst().region);
+    world.in(0).forEach(Machine::wipe);
+    world.gateways.getFirst().kill(true);
+
+    world.settle().runFor(ofSeconds(3));
+    revoker.requireSettled();
+    assertEquals(0, uses(revoked));
+    assertTrue(other.stream().allMatch(TokenHolder::hasEveryTopic));
+  }
+
+  @Test
+  void aCutOffRegionCatchesUpOnIt() {
+    var far = revoker.hold(ANA, List.of(world.gateways.getLast()));
+    revoker.requireSettled();
+    var heal = world.isolate(world.in(1));
+    var home = world.in(0).getFirst();
+    revoker.insist(home, Revocation.ofUser("ana", 200), List.of(home.region));
+    world.runFor(ofSeconds(10));
+    assertFalse(far.isOut());
+    heal.run();
+    world.runUntil("it is out", far::isOut);
+  }
+
+  @Test
+  void aTableThatOverflowsForgetsNothing() {
+    revoker.recentBytes = 200;
+    everywhere(token("cy", null, 100));
+    revoker.requireSettled();
+    revokeBoth();
+    for (int i = 0; i < 3; i++) {
+      revoker.insist(
+          world.any(world.hosts()), Revocation.ofUser("u" + i, 50), world.topology.regions());
+    }
+    var revoked = everywhere(ANA, STOLEN);
+    world.runFor(ofSeconds(3));
+    assertEquals(0, uses(revoked));
+  }
+
+  @Test
+  void aTokenThatIsNewerThanEveryMissedRevocationNeedsNoLookup() {
+    revokeBoth();
+    everywhere(token("ana", null, 200));
+    revoker.requireSettled();
+    assertEquals(0, revoker.meters.lookups.sum());
+  }
+
+  @Test
+  void nothingIsStoredWhileAnyReplicaRunsTheOldRelease() {
+    try (var mixed = new World(Settings.of(3, 1).withLanes(1), 1)) {
+      mixed.in(0).getLast().release = new Levels.Release(FeatureLevel.BASE, ofSeconds(1));
+      var via = mixed.settle().in(1).getFirst();
+      var stored =
+          new Revoker(mixed).revoke(via, Revocation.ofToken("9f"), mixed.topology.regions());
+      mixed.runFor(ofSeconds(5));
+      assertEquals(Set.of(), stored);
+    }
+  }
+
+  @Test
+  void thePromiseHoldsUnderRandomFaults() {
+    for (long seed = 1; seed <= 3; seed++) Offboarding.run(seed);
+  }
+}
