@@ -15,7 +15,7 @@ export type SocketClass = new (url: string) => Socket;
 
 interface Socket {
   send(text: string): void;
-  close(): void;
+  close(code?: number): void;
   addEventListener(type: 'open', listener: () => void): void;
   addEventListener(type: 'error', listener: (event: object) => void): void;
   addEventListener(type: 'message', listener: (event: { data: unknown }) => void): void;
@@ -28,8 +28,11 @@ interface Socket {
 export interface ConnectionOptions {
   /** Replicas or their load balancers, such as `https://sydney.example.com`. All count as equal. */
   addresses: readonly string[];
-  /** Leave it out if the cluster runs with `auth: none`. */
-  token?: Token;
+  /**
+   * Leave it out if the cluster runs with `auth: none`. A function may return `null` to say that the
+   * user is signed out, which closes the client with the error `signed_out`.
+   */
+  token?: Token | (() => string | null | Promise<string | null>);
   /** For runtimes with no global `WebSocket`, such as Node 20. */
   WebSocket?: SocketClass;
 }
@@ -42,8 +45,11 @@ interface Listener {
   /** The lease has run out, is still out, or is back. */
   lease(): void;
   error(error: LanternError): void;
+  signedOut(error: LanternError): void;
 }
 
+/** The replica then knows that the client will not return, and takes it off rosters at once. */
+const CLOSE_FOR_GOOD = 1000;
 const CLOSE_TOO_LARGE = 1009;
 const CLOSE_BUSY = 1013;
 const CLOSE_UNAUTHORIZED = 4401;
@@ -87,7 +93,7 @@ export class Connection {
 
   constructor(options: ConnectionOptions, listener: Listener) {
     this.#addresses = Addresses.of(options.addresses, 'ws', '/v1/ws');
-    this.#tokens = new Tokens(options.token);
+    this.#tokens = new Tokens(options.token, listener.signedOut);
     this.#Socket = options.WebSocket ?? globalThis.WebSocket;
     if (!this.#Socket) {
       throw new TypeError('this runtime has no WebSocket: pass one, such as the "ws" package\'s');
@@ -146,7 +152,7 @@ export class Connection {
   }
 
   close(): void {
-    this.#abandonSocket();
+    this.#abandonSocket(CLOSE_FOR_GOOD);
     clearTimeout(this.#retryTimer);
     this.#page.abort();
     this.#enter('closed');
@@ -250,7 +256,7 @@ export class Connection {
   #renew(): void {
     this.#tokens.get().then(
       (token) => this.#sendToken(token),
-      (error) => this.#listener.error(error),
+      (error) => this.#state !== 'closed' && this.#listener.error(error),
     );
   }
 
@@ -291,13 +297,13 @@ export class Connection {
     if (this.#socket || this.#retryTimer) this.drop(error);
   }
 
-  #abandonSocket(): void {
+  #abandonSocket(code?: number): void {
     const socket = this.#socket;
     this.#socket = undefined;
     this.#isOpen = false;
     this.#watchdog.stop();
     this.lease.stop();
-    socket?.close();
+    socket?.close(code);
   }
 
   #enter(state: ConnectionState): void {

@@ -2,8 +2,10 @@ export type { ConnectionState, SocketClass } from './connection.ts';
 export { LanternError } from './error.ts';
 export type { FollowOptions } from './follow.ts';
 export { Lantern, type LanternOptions, type Status } from './lantern.ts';
+export type { JoinOptions, Member, Membership, Roster } from './presence.ts';
 export type { Receipt } from './publish/backlog.ts';
 export { Publisher, type PublisherOptions, type PublishOptions } from './publish/publisher.ts';
+export type { Revoked } from './publish/revoker.ts';
 export type { Snapshot } from './snapshot.ts';
 export type {
   LanternEvent,

@@ -4,6 +4,7 @@ import { useEffect, useInsertionEffect, useRef, useState } from 'react';
 import type { LanternError } from './error.ts';
 import { followInGroup } from './groups.ts';
 import { Lantern, type LanternOptions } from './lantern.ts';
+import type { Member, Membership } from './presence.ts';
 import { check, checkTopic, type Snapshot } from './snapshot.ts';
 import type { LanternEvent, Position, Reset, TopicState } from './subscription.ts';
 import { type GivenToken, UserTokens } from './user-tokens.ts';
@@ -11,8 +12,11 @@ import { type GivenToken, UserTokens } from './user-tokens.ts';
 export type { UserToken } from './user-tokens.ts';
 
 export interface ClientOptions extends Omit<LanternOptions, 'token'> {
-  /** `{user, jwt}` as your backend issued them, or a function that fetches that. A bare JWT works too. */
-  token?: GivenToken | (() => GivenToken | Promise<GivenToken>);
+  /**
+   * `{user, jwt}` as your backend issued them, or a function that fetches that. A bare JWT works too.
+   * The function returns `null` if the user is signed out.
+   */
+  token?: GivenToken | (() => GivenToken | null | Promise<GivenToken | null>);
   /** The id of whoever is signed in, or `null` for nobody. A `token` needs it. */
   user?: string | number | null;
 }
@@ -42,6 +46,18 @@ export interface BoardView<Board> {
   readonly error?: LanternError;
 }
 
+export interface PresenceView<State, Info> {
+  /** 0 until the first roster, and once the room is `forbidden` or `closed`. */
+  readonly count: number;
+  /** Empty if there are over 50. */
+  readonly members: readonly Member<State, Info>[];
+  /** This tab's `id` among them. */
+  readonly id?: string;
+  readonly status: TopicState;
+  readonly error?: LanternError;
+}
+
+const NOBODY = { count: 0, members: [] };
 const OPENING = { status: 'connecting', lagMs: 0, resets: 0 } as const;
 const SERVED: TopicState[] = ['live', 'lagging', 'cut_off'];
 const NEEDS_USER =
@@ -71,7 +87,8 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
     const jwtOf = tokens.readerFor(user, latest);
     const ownToken = async () => {
       const source = latest.current.token ?? '';
-      return jwtOf(typeof source === 'function' ? await source() : source);
+      const given = typeof source === 'function' ? await source() : source;
+      return given === null ? null : jwtOf(given);
     };
     const client = new Lantern({
       ...latest.current,
@@ -99,7 +116,7 @@ export function useBoard<Board, Edit = unknown>(
   const latest = useLatest(options);
   return useOwned<BoardView<Board>>(
     [lantern, topic, JSON.stringify(options.key)],
-    OPENING,
+    { ...OPENING, ...signedOut(lantern) },
     (show) => {
       if (!lantern || lantern.state === 'closed') return;
       let view: BoardView<Board> = OPENING;
@@ -126,7 +143,7 @@ export function useBoard<Board, Edit = unknown>(
           latest.current.onReset?.(reset);
         },
         onState(status) {
-          const error = SERVED.includes(status) ? undefined : view.error;
+          const error = SERVED.includes(status) ? undefined : (lantern.error ?? view.error);
           change({ status, error, board: status === 'closed' ? undefined : view.board });
         },
         onLag: (lagMs) => change({ lagMs }),
@@ -140,10 +157,52 @@ export function useBoard<Board, Edit = unknown>(
 
 /** A topic's status alone, for a badge. It is `live` only while the topic's boards all are. */
 export function useStatus(lantern: Lantern | undefined, topic: string): TopicState {
-  return useOwned<TopicState>([lantern, topic], 'connecting', (show) => {
+  return useOwned<TopicState>(
+    [lantern, topic],
+    lantern?.error ? 'closed' : 'connecting',
+    (show) => {
+      if (!lantern || lantern.state === 'closed') return;
+      return followInGroup(lantern, topic, { load() {}, onEvent() {} }, show);
+    },
+  );
+}
+
+/** Joins a topic's roster while it is mounted, and shows the others `state`. */
+export function usePresence<State = unknown, Info = unknown>(
+  lantern: Lantern | undefined,
+  topic: string,
+  state?: State,
+): PresenceView<State, Info> {
+  const latest = useLatest(state);
+  const membership = useRef<Membership<State>>(undefined);
+  const opening: PresenceView<State, Info> = { ...NOBODY, status: 'connecting' };
+  const shown = useOwned([lantern, topic], { ...opening, ...signedOut(lantern) }, (show) => {
     if (!lantern || lantern.state === 'closed') return;
-    return followInGroup(lantern, topic, { load() {}, onEvent() {} }, show);
+    let view = opening;
+    const change = (part: Partial<typeof view>) => {
+      view = { ...view, ...part, id: joined.id };
+      show(view);
+    };
+    const joined: Membership<State> = lantern.join<State, Info>(topic, {
+      state: latest.current,
+      onRoster: ({ count, members = [] }) => change({ count, members, error: undefined }),
+      onState: (status) =>
+        change({ status, ...(status === 'closed' && NOBODY), ...signedOut(lantern) }),
+      onError: (error) => change({ ...NOBODY, error }),
+    });
+    membership.current = joined;
+    return { close: joined.leave };
   });
+  // biome-ignore lint/correctness/useExhaustiveDependencies: an equal state need not be sent.
+  useEffect(() => {
+    if (state !== undefined) membership.current?.setState(state);
+  }, [JSON.stringify(state)]);
+  return shown;
+}
+
+/** What every view shows once its client's user is signed out. */
+function signedOut(lantern: Lantern | undefined): { status?: TopicState; error?: LanternError } {
+  return lantern?.error ? { status: 'closed', error: lantern.error } : {};
 }
 
 /** A value is kept with what it was opened for, so that no render gets another user's or topic's. */

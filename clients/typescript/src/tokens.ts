@@ -5,13 +5,16 @@ import { LanternError } from './error.ts';
 /** A JWT, or a function that fetches a fresh one. It is called again before each one expires. */
 export type Token = string | (() => string | Promise<string>);
 
+type Fetch = () => string | null | Promise<string | null>;
+
 const FETCH_TIMEOUT_MS = 10_000;
 const SHORTEST_USE_MS = 1_000;
 const UNKNOWN_LIFE_MS = 60_000;
 
 /** Holds the current token, and knows when to ask the application for the next. */
 export class Tokens {
-  readonly #source: Token | undefined;
+  readonly #source: string | Fetch | undefined;
+  readonly #signedOut: ((error: LanternError) => void) | undefined;
   #token: Promise<string> | undefined;
   #renewAtMs = 0;
   /** The last token fetched, which serves on while its renewal keeps failing. */
@@ -19,7 +22,8 @@ export class Tokens {
   #failures = 0;
   #failure: LanternError | undefined;
 
-  constructor(source: Token | undefined) {
+  constructor(source: string | Fetch | undefined, signedOut?: (error: LanternError) => void) {
+    this.#signedOut = signedOut;
     this.#source = source;
   }
 
@@ -76,7 +80,7 @@ export class Tokens {
     this.#last = { token, lifeMs, expiresAtMs: steadyMs() + lifeMs };
   }
 
-  async #fetch(source: () => string | Promise<string>): Promise<string> {
+  async #fetch(source: Fetch): Promise<string> {
     this.#renewAtMs = Number.POSITIVE_INFINITY;
     let timer: ReturnType<typeof setTimeout> | undefined;
     const timeout = new Promise<never>((_, reject) => {
@@ -84,6 +88,10 @@ export class Tokens {
     });
     try {
       const token = await Promise.race([source(), timeout]);
+      if (token === null) {
+        this.#signedOut?.(new LanternError('signed_out', 'the user is signed out'));
+        throw new TypeError('it returned null');
+      }
       this.#use(token, likelyLifeMs(token));
       this.#failures = 0;
       this.#failure = undefined;

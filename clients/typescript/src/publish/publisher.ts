@@ -6,6 +6,7 @@ import type { Token } from '../tokens.ts';
 import { BATCH_MAX_BYTES, type Receipt } from './backlog.ts';
 import { encode } from './body.ts';
 import { Dispatcher } from './dispatcher.ts';
+import { type Revoked, revoke } from './revoker.ts';
 import { Sender } from './sender.ts';
 import { hasRequestScopes, Turns } from './turns.ts';
 
@@ -43,6 +44,11 @@ const RESET = '"reset":true';
  * never share a request, so one that is far away or down delays no other.
  */
 export class Publisher {
+  /**
+   * Ends a user's or a token's access. It resolves once every home has stored that, and rejects after
+   * `timeoutMs` if one has not. The publisher's token needs the `revoke` grant.
+   */
+  readonly revoke: (whom: Revoked) => Promise<void>;
   readonly #outlet: Dispatcher | Turns;
   readonly #timeoutMs: number;
   readonly #maxPendingBytes: number;
@@ -63,6 +69,7 @@ export class Publisher {
       ? new Turns(() => new Dispatcher(sender.withOwnTokens()))
       : new Dispatcher(sender);
     this.#timeoutMs = timeoutMs;
+    this.revoke = (whom) => revoke(whom, addresses, token, timeoutMs);
     this.#maxPendingBytes = maxPendingBytes;
     bind(this, 'publish', 'publishJson', 'reset', 'flush');
   }

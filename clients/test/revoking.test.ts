@@ -1,0 +1,179 @@
+// Revoking, on two regions of real replicas and gateways.
+
+import { deepEqual, equal, match, rejects } from 'node:assert/strict';
+import { join } from 'node:path';
+import { after, before, test } from 'node:test';
+import { Publisher } from 'lantern-client';
+import { answers, Cluster, LAUNCHER, ROOT, until } from './cluster.ts';
+import { RawSocket, tokenOf } from './people.ts';
+import { output } from './programs.ts';
+import { render } from './react.ts';
+
+const TOPIC = 'lisbon/acme/plan';
+const ALL = { subscribe: ['*'], publish: ['*'] };
+const REVOKED = '4401 the token has been revoked; get another';
+let cluster: Cluster;
+
+const post = async (url: string, token: string, body: unknown) => {
+  const response = await fetch(url, {
+    method: 'POST',
+    headers: { authorization: `Bearer ${token}` },
+    body: typeof body === 'string' ? body : JSON.stringify(body),
+  });
+  return { status: response.status, ...(await response.json()) };
+};
+
+const revoke = (body: unknown, token = tokenOf(cluster, { revoke: true })) =>
+  post(`${cluster.addresses('lisbon')[0]}/v1/revoke`, token, body);
+
+async function readAndWrite(address: string, token: string): Promise<number[]> {
+  const headers = { authorization: `Bearer ${token}` };
+  const read = await fetch(`${address}/v1/history?topic=${TOPIC}`, { headers });
+  const written = await post(`${address}/v1/publish`, token, { topic: 'lisbon/acme/x', data: 1 });
+  return [read.status, written.status];
+}
+
+before(async () => {
+  const flags = ['--regions', 'lisbon,sydney', '--replicas', '1', '--gateways', '1', '--auth'];
+  cluster = await Cluster.start(...flags);
+  await until(
+    'revoking works',
+    async () => (await revoke({ sub: 'nobody', before: 1 })).status === 200,
+  );
+});
+after(() => cluster.stop());
+
+test('one call ends a user or a token on every process, and no restart or rebuilt home undoes it', async (t) => {
+  const ana = tokenOf(cluster, ALL, { sub: 'Ana "ñ"' });
+  const stolen = tokenOf(cluster, ALL, { sub: 7, jti: '9f' });
+  const other = tokenOf(cluster, ALL, { sub: 7, jti: 'a0' });
+  const addresses = cluster.replicas.map(({ client }) => client);
+  equal(addresses.length, 4);
+  const open = (token: string) =>
+    addresses.map((at) => new RawSocket(t, at, token, { type: 'subscribe', topic: TOPIC }));
+  const [revoked, others] = [[...open(ana), ...open(stolen)], open(other)];
+  const stream = await fetch(`${addresses[3]}/v1/events?topic=${TOPIC}&access_token=${ana}`);
+  await until('all are subscribed', () =>
+    [...revoked, ...others].every((it) => it.all('subscribed')[0]),
+  );
+
+  const stored = { status: 200, homes: { lisbon: 'stored', sydney: 'stored' } };
+  for (const body of [{ sub: 'Ana "ñ"' }, { jti: '9f' }, { jti: '9f' }]) {
+    deepEqual(await revoke(body), stored);
+  }
+  await until('their sockets close', () => revoked.every((it) => it.closedWith === REVOKED));
+  match(await stream.text(), /"error":"unauthorized","message":"the token has been revoked/);
+  await post(`${addresses[0]}/v1/publish`, other, { topic: TOPIC, data: 'Plan B' });
+  await until('the others go on', () => others.every((it) => it.all('event')[0] && !it.closedWith));
+
+  for (const { id } of cluster.replicas) await cluster.control('kill', id);
+  await cluster.control('wipe', 'lisbon-1');
+  for (const { id } of cluster.replicas) await cluster.control('start', id);
+  for (const { client, admin } of cluster.replicas) {
+    await until('it is ready', () => answers(`${admin}/readyz`));
+    for (const token of [ana, stolen]) {
+      await until('the token is known to be revoked', async () => {
+        const statuses = await readAndWrite(client, token);
+        match(statuses.join(), /^(401|503),(401|503)$/);
+        return !statuses.includes(503);
+      });
+    }
+    await until(
+      'others are served',
+      async () => `${await readAndWrite(client, other)}` === '200,200',
+    );
+  }
+  const again = [...open(ana), ...open(stolen)];
+  await until('they stay out', () => again.every((it) => it.closedWith === REVOKED));
+  deepEqual(
+    again.flatMap((it) => it.frames),
+    [],
+  );
+});
+
+test('a call that is wrong says why, and revokes nothing', async () => {
+  for (const [body, advice] of [
+    [{}, /send \{"sub"/],
+    [{ sub: 'bo', jti: 'x' }, /send \{"sub"/],
+    [{ jti: 'x', before: 5 }, /send \{"sub"/],
+    [{ user: 'bo' }, /user is not a field/],
+    [{ sub: '' }, /sub is empty/],
+    [{ sub: 'bo', before: Date.now() }, /seconds since 1970, not milliseconds/],
+    ['{"sub":"bo","sub":"cy"}', /given twice/],
+    ['sub=bo', /one JSON object/],
+  ] as const) {
+    const { status, message } = await revoke(body);
+    equal(status, 400);
+    match(message, advice);
+  }
+  const bo = tokenOf(cluster, { ...ALL, reset: ['*'], admin: true }, { sub: 'bo' });
+  const address = cluster.addresses('lisbon')[0] as string;
+  equal((await revoke({ sub: 'bo' }, bo)).status, 403);
+  const hidden = { topic: 'lisbon/_lantern/revoked', data: 1 };
+  equal((await post(`${address}/v1/publish`, bo, hidden)).error, 'bad_topic');
+  deepEqual(await readAndWrite(address, bo), [200, 200]);
+
+  const dismissed = tokenOf(cluster, { revoke: true }, { sub: 'admin' });
+  equal((await revoke({ sub: 'admin' })).status, 200);
+  await until(
+    'a revoker can be revoked',
+    async () => (await revoke({ sub: 'x' }, dismissed)).status === 401,
+  );
+});
+
+test('a home that is cut off is named, and the client repeats the call until it has it', async () => {
+  const options = {
+    addresses: cluster.addresses('lisbon'),
+    token: tokenOf(cluster, { revoke: true }),
+  };
+  await cluster.control('cut', 'sydney');
+  await until(
+    'Sydney is given up',
+    async () => (await revoke({ sub: 'cy' })).homes.sydney === 'home_unreachable',
+  );
+  deepEqual(await revoke({ sub: 'cy' }), {
+    status: 424,
+    homes: { lisbon: 'stored', sydney: 'home_unreachable' },
+  });
+  await rejects(new Publisher({ ...options, timeoutMs: 1 }).revoke({ sub: 'cy' }), {
+    code: 'home_unreachable',
+    message: /not stored in sydney/,
+  });
+  const patient = new Publisher(options).revoke({ sub: 'cy' });
+  await cluster.control('heal');
+  await patient;
+});
+
+test("the guide's examples sign a user out, and the page clears and says why", async (t) => {
+  const mint = (...flags: string[]) =>
+    output(ROOT, LAUNCHER, [
+      'token',
+      '--config',
+      join(cluster.folder, 'dev', 'lisbon.yaml'),
+      ...flags,
+    ]);
+  const [revoker, jwt] = await Promise.all([
+    mint('--revoke'),
+    mint('--sub', 'u42', '--subscribe', '*'),
+  ]);
+  const run = (name: string) => runExample(cluster, 'guides/offboard-a-user.md', name, revoker);
+  let session: object | null = { user: 'u42', jwt };
+  const plan = await post(`${cluster.addresses('lisbon')[0]}/v1/publish`, tokenOf(cluster, ALL), {
+    topic: TOPIC,
+    data: 'Plan A',
+  });
+  const { shows, sockets } = await render(
+    t,
+    cluster,
+    `${cluster.example('guides/offboard-a-user.md', 'signed-out.jsx')}
+    const App = () => <Plan addresses={addresses} user="u42" />;`,
+    { '/token': () => session, '/plan': () => ({ board: 'Plan A', seq: plan.seq }) },
+  );
+  await shows('Plan A live');
+  const opened = sockets.length;
+  session = null;
+  equal(await run('offboard.mjs'), 'every home has stored it');
+  await shows('You are signed out.');
+  equal(await run('offboard.sh'), 'lisbon: stored\nsydney: stored');
+  equal(sockets.length, opened);
+});

@@ -1,0 +1,66 @@
+import { Addresses } from '../addresses.ts';
+import { reconnectMs } from '../backoff.ts';
+import { steadyMs } from '../clock.ts';
+import { LanternError } from '../error.ts';
+import { type Token, Tokens } from '../tokens.ts';
+
+/** A user's tokens whose `iat` is under `before`, which defaults to now; or one token. */
+export type Revoked = { sub: string | number; before?: number } | { jti: string | number };
+
+interface Answer {
+  homes?: Record<string, string>;
+  error?: string;
+  message?: string;
+}
+
+const ANSWER_WITHIN_MS = 6_000;
+const FINAL_STATUSES = new Set([400, 401, 403, 413]);
+
+/** Repeats a revocation until every home has stored it, or the time is up. */
+export async function revoke(
+  whom: Revoked,
+  urls: readonly string[],
+  token: Token | undefined,
+  timeoutMs: number,
+): Promise<void> {
+  const addresses = Addresses.of(urls, 'http', '/v1/revoke');
+  const tokens = new Tokens(token);
+  const body = JSON.stringify(whom);
+  const deadlineMs = steadyMs() + timeoutMs;
+  const stored = new Set<string>();
+  for (let failures = 0; ; failures++) {
+    const url = addresses.current;
+    const { status, homes, error = 'unreachable', message } = await post(url, body, tokens);
+    let obstacle = new LanternError(error, `${url}: ${message ?? `status ${status}`}`);
+    if (homes) {
+      for (const [home, result] of Object.entries(homes)) if (result === 'stored') stored.add(home);
+      const lacking = Object.entries(homes).filter(([home]) => !stored.has(home));
+      if (!lacking[0]) return;
+      const names = lacking.map(([home]) => home).join(', ');
+      obstacle = new LanternError(lacking[0][1], `not stored in ${names}; revoke it again later`);
+    }
+    const waitMs = reconnectMs(failures);
+    if (FINAL_STATUSES.has(status) || steadyMs() + waitMs >= deadlineMs) throw obstacle;
+    addresses.failed(url);
+    await new Promise((resolve) => setTimeout(resolve, waitMs));
+  }
+}
+
+async function post(
+  url: string,
+  body: string,
+  tokens: Tokens,
+): Promise<Answer & { status: number }> {
+  try {
+    const response = await fetch(url, {
+      method: 'POST',
+      body,
+      headers: { authorization: `Bearer ${await tokens.get()}` },
+      signal: AbortSignal.timeout(ANSWER_WITHIN_MS),
+    });
+    return { ...((await response.json()) as Answer), status: response.status };
+  } catch (cause) {
+    const error = cause instanceof LanternError ? cause.code : undefined;
+    return { status: 0, error, message: `${cause}` };
+  }
+}
