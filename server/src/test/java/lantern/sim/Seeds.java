@@ -138,6 +138,8 @@ public final class Seeds {
           case "recovery" -> seed -> Recovery.run(seed, false);
           case "tight" -> seed -> Recovery.run(seed, true);
           case "overload" -> Overload::run;
+          case "revoking" -> Offboarding::run;
+          case "presence" -> Gathering::run;
           case "spike" -> Spike::run;
           case "strain" -> Strain.named(args[3])::figures;
           default -> throw new IllegalArgumentException("no such kind of world: " + args[2]);

@@ -31,6 +31,7 @@ import lantern.base.log.Room;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
+import lantern.base.presence.MemberNote;
 import lantern.base.seal.SealDesk;
 import lantern.replication.consensus.Leaders;
 import lantern.replication.health.Health;
@@ -40,6 +41,7 @@ import lantern.replication.publish.PublishMessage.Forward;
 import lantern.replication.publish.PublishMessage.Reply;
 import lantern.replication.publish.PublishMessage.Status;
 import lantern.replication.publish.PublishMessage.Ways;
+import lantern.replication.rooms.Rooms;
 import lantern.replication.wan.Wan;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,7 @@ public final class Publishing implements Endpoint {
   private final Paths paths;
   private final Router router;
   private final Sequencers sequencers;
+  private final Rooms rooms;
   private final SealCourier courier;
 
   private final Set<Proposal> inHand = new LinkedHashSet<>();
@@ -98,6 +101,7 @@ public final class Publishing implements Endpoint {
       SealDesk seals,
       Supplier<Room> room,
       long inHandMaxBytes,
+      long roomBytes,
       RandomGenerator random,
       long nowNanos) {
     this.region = topology.regionOf(self);
@@ -114,6 +118,13 @@ public final class Publishing implements Endpoint {
         new Sequencers(
             homeLanes, leaders, topology.replicas(region).size(), this::takeBack, nowNanos);
     topology.follow(() -> sequencers.setReplicas(topology.replicas(region).size()));
+    this.rooms =
+        new Rooms(
+            homeLanes.size(),
+            lane -> leaders.appender(lane).isPresent(),
+            (drafts, atNanos, answer) ->
+                accept(drafts, atNanos + WRITE_WITHIN_NANOS, Scope.LEADER_ONLY, answer, atNanos),
+            roomBytes);
     this.fromAbroad =
         new AdmissionController(
             (drafts, askedAtNanos, answer) ->
@@ -202,7 +213,8 @@ public final class Publishing implements Endpoint {
     if (nowNanos > proposal.deadlineNanos) {
       proposal.refuse(Refused.HOME_UNREACHABLE);
     } else if (router.leads(proposal.lane)) {
-      sequencers.add(proposal);
+      if (MemberNote.isIn(proposal.drafts.getFirst())) takeNote(proposal, nowNanos);
+      else sequencers.add(proposal);
     } else if (router.next(proposal.lane, proposal.scope, nowNanos) instanceof Router.Next next) {
       forward(proposal, next, nowNanos);
     } else if (proposal.scope != Scope.ANY_WAY || canPublish(proposal.lane.home(), nowNanos)) {
@@ -211,6 +223,12 @@ public final class Publishing implements Endpoint {
       boolean isFull = proposal.lane.home().equals(region) && room.get() == Room.FULL;
       proposal.refuse(isFull ? Refused.NO_DISK_SPACE : Refused.HOME_UNREACHABLE);
     }
+  }
+
+  private void takeNote(Proposal note, long nowNanos) {
+    note.leave();
+    note.answer(
+        note.drafts.stream().map(it -> rooms.take(note.lane.number(), it, nowNanos)).toList());
   }
 
   private void forward(Proposal proposal, Router.Next next, long nowNanos) {
@@ -243,6 +261,7 @@ public final class Publishing implements Endpoint {
     }
     sequencers.settle();
     long next = fromAbroad.turn(nowNanos);
+    next = Math.min(next, rooms.turn(nowNanos));
     next = Math.min(next, sequencers.turn(givenUpTicks >= HOME_LOST_TICKS, nowNanos));
     for (var due : replies) due.link.send(due.reply.encode(), nowNanos);
     replies.clear();
