@@ -146,6 +146,7 @@ public final class Replica {
             seals,
             room,
             budgets.publishBytes(),
+            budgets.roomBytes(),
             random,
             nowNanos);
     var reserve = new PullWindow.Reserve(budgets.reserveBytes(), budgets.windowBytes());
