@@ -1,8 +1,12 @@
+import type { Roster } from './presence.ts';
+
 /** What a client may send. */
 export type Request =
   | { type: 'auth'; token: string }
   | { type: 'heartbeat'; seconds: number; seal?: string }
   | { type: 'subscribe'; topic: string; cursor?: string }
+  | { type: 'join'; topic: string; id: string; state: unknown }
+  | { type: 'leave'; topic: string }
   | { type: 'unsubscribe'; topic: string };
 
 export type EventFrame = { type: 'event'; topic: string; seq: number; data: unknown };
@@ -15,13 +19,14 @@ export type TopicFrame =
   | ({ type: 'subscribed'; head: number } & Placed)
   | EventFrame
   | ({ type: 'reset'; reason: ResetReason } & Placed)
-  | { type: 'error'; topic?: string; error: string; message: string };
+  | { type: 'error'; topic?: string; error: string; message: string; request?: 'join' };
 
 /** What a replica may send. Later versions may add types and fields, which are ignored. */
 export type Frame =
   | TopicFrame
   | { type: 'unsubscribed'; topic: string }
   | { type: 'status'; home: string; state: HomeState; lag_ms: number | null }
+  | ({ type: 'presence'; topic: string } & Roster)
   | { type: 'authed'; expires_in_ms?: number }
   | { type: 'seal'; home: string; seal: string }
   | { type: 'ping'; next_bytes?: number };

@@ -4,6 +4,7 @@ import { Connection, type ConnectionOptions, type ConnectionState } from './conn
 import { LanternError, notify } from './error.ts';
 import { Follower, type FollowerHost, type FollowOptions } from './follow.ts';
 import type { Frame, HomeState } from './frames.ts';
+import { type JoinOptions, type Membership, Rooms } from './presence.ts';
 import { type SubscribeOptions, Subscriber, type Subscription } from './subscription.ts';
 
 /** How fresh one home region's topics are. Losing the connection makes it `cut_off`. */
@@ -29,7 +30,10 @@ const STATUS_EVERY_MS = 2_000;
 /** One connection, for up to 1,000 topics. It opens at once, and mends itself until closed. */
 export class Lantern {
   readonly state: ConnectionState = 'connecting';
+  /** Why it closed by itself, which is only ever `signed_out`. */
+  readonly error: LanternError | undefined;
   readonly #options: LanternOptions;
+  readonly #rooms: Rooms;
   readonly #host: Host;
   readonly #followerHost: FollowerHost;
   readonly #channels = new Map<string, Channel>();
@@ -51,6 +55,12 @@ export class Lantern {
         for (const home of this.#homes.keys()) this.#tell(home);
       },
       error: this.#report,
+      signedOut: (error) => {
+        if (this.state === 'closed') return;
+        Object.assign(this, { error });
+        this.close();
+        this.#report(error);
+      },
     });
     this.#host = {
       connection,
@@ -63,6 +73,7 @@ export class Lantern {
       forget: (topic) => this.#channels.delete(topic),
       report: this.#report,
     };
+    this.#rooms = new Rooms(this.#host, (topic) => this.#ended(topic));
     this.#followerHost = {
       connection,
       subscribe: (topic, inner) => this.#read(topic, inner),
@@ -71,7 +82,7 @@ export class Lantern {
       forget: (follower) => this.#followers.delete(follower),
       report: this.#report,
     };
-    bind(this, 'subscribe', 'follow', 'renewToken', 'close');
+    bind(this, 'subscribe', 'follow', 'join', 'renewToken', 'close');
   }
 
   /** Delivers a topic's events in order, with no gap and no repeat, or says that it cannot. */
@@ -90,6 +101,15 @@ export class Lantern {
     const follower = new Follower(topic, options, this.#followerHost);
     this.#followers.add(follower);
     return handle(topic, follower, () => follower.close());
+  }
+
+  /** Enters a topic's roster, until you leave or close. It joins again after each reconnect. */
+  join<State = unknown, Info = unknown>(
+    topic: string,
+    options: JoinOptions<State, Info>,
+  ): Membership<State> {
+    this.#check(topic);
+    return this.#rooms.join(topic, options);
   }
 
   /** Calls the token function now, and goes on with its token. Rejects with `no_token`. */
@@ -124,6 +144,7 @@ export class Lantern {
     this.#homes.clear();
     this.#unwatched.clear();
     this.#leaving.clear();
+    this.#rooms.restart();
     for (const channel of this.#channels.values()) channel.restart();
   }
 
@@ -134,13 +155,22 @@ export class Lantern {
     if (state === 'connected') this.#retryRefused();
     else this.#startAfresh();
     for (const channel of this.#channels.values()) channel.settle();
+    this.#rooms.settle();
     for (const home of lost)
       notify(this.#options.onStatus, { home, state: 'cut_off', lagMs: null });
     if (state === this.state) notify(this.#options.onState, state);
   }
 
   #receive(frame: Frame, text: string): void {
+    if (frame.type === 'error' && frame.request === 'join') {
+      const error = new LanternError(frame.error, `${frame.topic}: ${frame.message}`);
+      this.#rooms.byTopic.get(frame.topic ?? '')?.refused(error);
+      return;
+    }
     switch (frame.type) {
+      case 'presence':
+        this.#rooms.byTopic.get(frame.topic)?.receive(frame);
+        break;
       case 'event':
       case 'subscribed':
       case 'reset':
@@ -173,7 +203,7 @@ export class Lantern {
 
   #ended(topic: string): void {
     const home = homeOf(topic);
-    for (const topics of [this.#channels, this.#leaving]) {
+    for (const topics of [this.#channels, this.#leaving, this.#rooms.byTopic]) {
       for (const other of topics.keys()) if (homeOf(other) === home) return;
     }
     if (this.#homes.has(home)) this.#unwatched.add(home);
@@ -198,11 +228,13 @@ export class Lantern {
     for (const [topic, channel] of this.#channels) {
       if (homeOf(topic) === home) channel.settle();
     }
+    this.#rooms.settle();
     const status = this.#status(home);
     if (status) notify(this.#options.onStatus, status);
   }
 
   #retryRefused(): void {
+    for (const room of this.#rooms.byTopic.values()) room.retry();
     for (const follower of this.#followers) follower.retry();
   }
 

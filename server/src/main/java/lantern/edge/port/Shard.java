@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,6 +26,7 @@ import lantern.edge.port.wire.SpillFile;
 import lantern.edge.port.wire.Tls;
 import lantern.edge.port.wire.Valve;
 import lantern.edge.port.wire.WriteBuffer;
+import lantern.edge.presence.Presence;
 import lantern.edge.revocation.RequestPasses;
 import lantern.edge.revocation.Revocations;
 
@@ -51,6 +53,7 @@ final class Shard {
   final Delivery delivery;
   final Revocations revocations;
   final RevokedTokens revoked;
+  final Presence presence;
   final Publishes publishes;
   final Histories histories;
   final Subscribers subscribers;
@@ -98,6 +101,14 @@ final class Shard {
             parts.meters().revocations,
             this::wake,
             System.nanoTime());
+    this.presence =
+        new Presence(
+            parts::topology,
+            parts.publisher(),
+            parts.meters().presence,
+            new SecureRandom(),
+            this::wake,
+            System.nanoTime());
     this.revoked = new RevokedTokens(new RequestPasses(revocations), parts.freshness());
     this.publishes =
         new Publishes(
@@ -120,6 +131,7 @@ final class Shard {
             limits.replayBytes(),
             this::wake,
             System.nanoTime());
+    if (parts.access().isOn()) loop.execute(fatal(revocations::start));
     long tickNanos = Delivery.TICK.toNanos();
     loop.scheduleAtFixedRate(fatal(this::tick), tickNanos, tickNanos, NANOSECONDS);
   }
@@ -180,6 +192,7 @@ final class Shard {
     long nowNanos = System.nanoTime();
     subscribers.rejectExpired();
     revocations.work(nowNanos);
+    presence.work(nowNanos);
     boolean more = delivery.work(nowNanos);
     if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
     startArrivals(nowNanos);

@@ -136,9 +136,13 @@ abstract class Subscriber extends Client implements Outlet {
 
   @Override
   public @Nullable Runnable tryTakeFeed(Topic topic) {
+    return tryKeepPastClose(topic, ClientHeap.feedBytes(topic));
+  }
+
+  /** Null if there is no room. The result gives it back, and does not keep the connection. */
+  public final @Nullable Runnable tryKeepPastClose(Topic topic, int bytes) {
     ClientHeap heap = shard.admission.heap;
     String user = user();
-    int bytes = ClientHeap.feedBytes(topic);
     if (!tryTakeHeap(topic.project(), bytes)) return null;
     return () -> heap.giveBack(user, topic.project(), bytes);
   }
@@ -199,7 +203,7 @@ abstract class Subscriber extends Client implements Outlet {
     return expiresAtEpochMillis;
   }
 
-  private void closeSession() {
+  void closeSession() {
     if (pass != null) pass.close();
     if (session != null) session.close();
     session = null;

@@ -37,13 +37,15 @@ import lantern.edge.port.protocol.Fragments;
 import lantern.edge.port.protocol.FrameDecoder;
 import lantern.edge.port.protocol.FrameJson;
 import lantern.edge.port.protocol.HttpReply;
+import lantern.edge.port.protocol.PresenceJson;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.wire.ClientWire;
+import lantern.edge.presence.RosterWatches;
 import org.jspecify.annotations.Nullable;
 
 /** A subscriber on {@code /v1/ws}. Netty decodes its frames; ours go straight onto the wire. */
-final class WebSocket extends Subscriber {
+final class WebSocket extends Subscriber implements RosterWatches.Wire {
   private static final int MAX_WAITING_REQUESTS = 64;
   private static final int MAX_WAITING_BYTES = 32 * 1024;
   private static final int REQUEST_OVERHEAD_BYTES = 256;
@@ -53,6 +55,7 @@ final class WebSocket extends Subscriber {
   private static final String ACCEPT_GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
   private static final int FINAL_TEXT = 0x81;
   private static final int FINAL_CLOSE = 0x88;
+  private static final int FINAL_PING = 0x89;
   private static final int FINAL_PONG = 0x8a;
 
   /** RFC 6455, section 4.2.2: a refused handshake must say which version would do. */
@@ -63,6 +66,14 @@ final class WebSocket extends Subscriber {
   private @Nullable FrameDecoder decoder;
   private boolean authenticated;
   private boolean closing;
+
+  // Of its latest token.
+  private Grant grant = Grant.EVERYTHING;
+  private String sub = Verdict.ANYONE.user();
+
+  /** Null until its first join. */
+  private @Nullable RosterWatches rosters;
+
   private @Nullable Fragments unfinished;
 
   /** Of the requests read since none was waiting. */
@@ -109,6 +120,7 @@ final class WebSocket extends Subscriber {
   void read(Object message) {
     Session session = session();
     if (session == null) return;
+    if (rosters != null) rosters.attendee.noteHeard();
     switch (message) {
       case TextWebSocketFrame _, ContinuationWebSocketFrame _ ->
           readText((WebSocketFrame) message, session);
@@ -117,8 +129,11 @@ final class WebSocket extends Subscriber {
         pong();
       }
       case PongWebSocketFrame _ -> {}
-      case CloseWebSocketFrame goodbye ->
-          close(WebSocketCloseStatus.valueOf(Math.max(1000, goodbye.statusCode())));
+      case CloseWebSocketFrame goodbye -> {
+        // A page that closes or navigates away says so, and will not return.
+        if (goodbye.statusCode() == 1000 || goodbye.statusCode() == 1001) leaveRooms(false);
+        close(WebSocketCloseStatus.valueOf(Math.max(1000, goodbye.statusCode())));
+      }
       default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
     }
   }
@@ -147,6 +162,10 @@ final class WebSocket extends Subscriber {
 
   @Override
   public void send(Frame frame) {
+    if (rosters != null) {
+      if (frame instanceof Frame.Authed) rosters.attendee.become(PresenceJson.person(sub, grant));
+      if (rosters.takes(frame)) return;
+    }
     var json = FrameJson.of(frame);
     announceIfLarge(json);
     put(json);
@@ -188,6 +207,47 @@ final class WebSocket extends Subscriber {
     close(new WebSocketCloseStatus(code, refusal.advice()));
   }
 
+  @Override
+  void revoked() {
+    leaveRooms(false);
+    super.revoked();
+  }
+
+  @Override
+  void closeSession() {
+    super.closeSession();
+    leaveRooms(true);
+  }
+
+  @Override
+  public void putRoster(Topic topic, byte[] roster) {
+    var json = PresenceJson.roster(topic, roster);
+    announceIfLarge(json);
+    put(json);
+  }
+
+  @Override
+  public void putRefusedJoin(Frame.Failure why) {
+    put(PresenceJson.refusedJoin(why));
+  }
+
+  @Override
+  public void probe() {
+    if (wire.isBlocked()) return;
+    putHeader(FINAL_PING, 0);
+    wire.flush();
+  }
+
+  private void leaveRooms(boolean mayReturn) {
+    if (rosters != null) rosters.attendee.end(mayReturn);
+  }
+
+  private RosterWatches rostersOn(Session session) {
+    if (rosters == null)
+      rosters = new RosterWatches(shard.presence, session, this, PresenceJson.person(sub, grant));
+    return rosters;
+  }
+
   private void readText(WebSocketFrame frame, Session session) {
     var message = unfinished == null ? new Fragments() : unfinished;
     unfinished = frame.isFinalFragment() ? null : message;
@@ -216,9 +276,14 @@ final class WebSocket extends Subscriber {
           else session.showSeals(shard.parts.seals(), shard.parts.seals().read(seals));
         }
         case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
+        case ClientFrame.Join join ->
+            PresenceJson.join(join, shard.names, grant, rostersOn(session));
+        case ClientFrame.Leave(String name) ->
+            Topic.parse(name).ifPresent(rostersOn(session).attendee::leave);
         case ClientFrame.Unsubscribe(String name) when name.isEmpty() -> session.answerRoundTrip();
         case ClientFrame.Unsubscribe(String name) ->
             Topic.parse(name)
+                .filter(topic -> !topic.isHidden())
                 .ifPresentOrElse(
                     session::unsubscribe, () -> session.say(new Frame.Unsubscribed(name)));
       }
@@ -253,7 +318,11 @@ final class WebSocket extends Subscriber {
     }
     authenticated = true;
     cancelAlarm();
-    session.permit(kept::maySubscribe);
+    grant = kept;
+    sub = accepted.user();
+    // Only a join can name a hidden topic.
+    session.permit(topic -> kept.maySubscribe(topic) || topic.isHidden());
+    if (rosters != null) rosters.attendee.permit(kept::mayJoin);
     return true;
   }
 

@@ -92,6 +92,8 @@ class ParsersFuzzTest {
             case ClientFrame.Auth auth -> auth.token();
             case ClientFrame.Subscribe subscribe -> subscribe.topic();
             case ClientFrame.Unsubscribe unsubscribe -> unsubscribe.topic();
+            case ClientFrame.Join join -> join.topic();
+            case ClientFrame.Leave leave -> leave.topic();
           };
       assertTrue(tokens(text).orElseThrow().contains("VALUE_STRING " + decoded));
       byte[] echo = new JsonWriter().open('{').member("topic", decoded).close('}').toBytes();
