@@ -32,7 +32,8 @@ public final class Heap {
     return new CoreBudgets(
         plan.bytes(Budget.PUBLISHES),
         plan.bytes(Budget.PULL_WINDOWS),
-        plan.bytes(Budget.PULL_RESERVE));
+        plan.bytes(Budget.PULL_RESERVE),
+        plan.bytes(Budget.ROOMS));
   }
 
   static void growInBackground(int replicasInCluster) {
