@@ -13,6 +13,10 @@ public sealed interface ClientFrame {
 
   record Unsubscribe(String topic) implements ClientFrame {}
 
+  record Join(String topic, String id, byte[] state) implements ClientFrame {}
+
+  record Leave(String topic) implements ClientFrame {}
+
   /**
    * @param seals the client's list, which may be empty. Null if it does not ask for seals.
    */
@@ -26,6 +30,8 @@ public sealed interface ClientFrame {
     String token = null;
     String seconds = "";
     String seals = null;
+    String id = "";
+    byte[] state = null;
     Start start = new Start.Latest();
     for (String name; (name = json.nextMember()) != null; ) {
       switch (name) {
@@ -35,6 +41,11 @@ public sealed interface ClientFrame {
         case "cursor" -> start = cursor(json);
         case "seconds" -> seconds = new String(json.value(), UTF_8);
         case "seal" -> seals = json.takeNull() ? null : json.string("seal");
+        case "id" -> {
+          if (json.isAtString()) id = json.string("id");
+          else json.skipValue();
+        }
+        case "state" -> state = json.value();
         default -> json.skipValue();
       }
     }
@@ -43,8 +54,13 @@ public sealed interface ClientFrame {
       case "auth" -> new Auth(required(token, "token"));
       case "subscribe" -> new Subscribe(required(topic, "topic"), start);
       case "unsubscribe" -> new Unsubscribe(required(topic, "topic"));
+      case "join" ->
+          new Join(required(topic, "topic"), id, state == null ? "null".getBytes(UTF_8) : state);
+      case "leave" -> new Leave(required(topic, "topic"));
       case "heartbeat" -> new Heartbeat(Query.heartbeatSeconds(seconds), seals);
-      default -> throw Refusal.badRequest("type must be auth, subscribe, unsubscribe or heartbeat");
+      default ->
+          throw Refusal.badRequest(
+              "type must be auth, subscribe, unsubscribe, join, leave or heartbeat");
     };
   }
 

@@ -67,6 +67,11 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
     return withoutData(typed("ping").member("next_bytes", next.length()));
   }
 
+  /** A frame that lacks only its last bracket. */
+  static FrameJson ofUnclosed(byte[] text) {
+    return new FrameJson(text, NO_NUMBER, NO_DATA);
+  }
+
   public int length() {
     int numberBytes = number == NO_NUMBER ? 0 : ClientWire.digits(number);
     int dataBytes = data.length == 0 ? 0 : DATA_NAME.length + data.length;
