@@ -88,6 +88,9 @@ final class Gauge {
   /** The part of the queue that came all at once, and has stayed. */
   private long stepNanos;
 
+  private long doubtfulLeapNanos;
+  private long leapEndsNanos = Long.MIN_VALUE;
+
   private long baseSinceNanos;
   private long baseNanos;
   private long olderBaseNanos;
@@ -129,6 +132,11 @@ final class Gauge {
     return Math.max(0, extraNanos - lastingDelayNanos() - slackNanos);
   }
 
+  /** The part of that which grew bit by bit. Only this can show that anything is full. */
+  private long grownQueueIn(long extraNanos) {
+    return Math.max(0, queueIn(extraNanos) - stepNanos - doubtfulLeapNanos);
+  }
+
   Queue queue() {
     return queue;
   }
@@ -159,11 +167,11 @@ final class Gauge {
     }
     long extraNanos = Math.max(0, delayNanos); // Less only after a clock has jumped.
     noteStep(extraNanos, header.sentAtNanos());
-    noteQueue(queueIn(extraNanos), nowNanos);
+    noteQueue(grownQueueIn(extraNanos), nowNanos);
     missedInQueue = queue == Queue.NEARLY_FULL ? missedInQueue + missed : 0;
     isOverflowing =
         missedInQueue >= OVERFLOW_DATAGRAMS
-            || (queue == Queue.NEARLY_FULL && queueIn(extraNanos) > OVERFLOW_NANOS);
+            || (queue == Queue.NEARLY_FULL && grownQueueIn(extraNanos) > OVERFLOW_NANOS);
     received++;
     if (header.isData()) bytes += sizeBytes;
     if (header.pace() != Header.Pace.FREE) paced++;
@@ -183,7 +191,7 @@ final class Gauge {
             received + lost,
             lost - hostsLost,
             rebuilt + hostsLost,
-            Math.max(0, queueIn(extraDelayNanos) - stepNanos),
+            grownQueueIn(extraDelayNanos),
             2 * paced > received,
             yielded,
             header.demand(),
@@ -202,12 +210,21 @@ final class Gauge {
 
   /**
    * A flow fills a queue bit by bit. A delay that leaps between two of its datagrams is a longer
-   * route or another's burst, and sending less would not shorten it.
+   * route or another's burst, and sending less would not shorten it. If the two were sent far
+   * apart, a queue may have grown between them, so the leap counts once the next shows no growth.
    */
   private void noteStep(long extraNanos, long sentAtNanos) {
     long leapNanos = extraNanos - lastExtraNanos;
-    if (leapNanos > STEP_NANOS && leapNanos / 4 > sentAtNanos - lastSentAtNanos)
-      stepNanos += leapNanos;
+    boolean isLevel = leapNanos < RateControl.QUEUE_NANOS;
+    if (isLevel) stepNanos += doubtfulLeapNanos;
+    // The time in this host's socket is only bounded, so the last of a leap shows a moment later.
+    if (isLevel && sentAtNanos < leapEndsNanos) stepNanos += Math.max(0, leapNanos);
+    doubtfulLeapNanos = 0;
+    if (leapNanos > STEP_NANOS) {
+      leapEndsNanos = sentAtNanos + WINDOW_NANOS;
+      if (leapNanos / 4 > sentAtNanos - lastSentAtNanos) stepNanos += leapNanos;
+      else doubtfulLeapNanos = leapNanos;
+    }
     stepNanos = Math.min(stepNanos, Math.max(0, extraNanos - lastingDelayNanos()));
     lastExtraNanos = extraNanos;
     lastSentAtNanos = sentAtNanos;

@@ -2,6 +2,7 @@ package lantern.sim.routing;
 
 import static java.time.Duration.ofMillis;
 import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -16,14 +17,47 @@ class LongerLinkTest {
   @Test
   void isNotReportedAsABottleneck() {
     var feeds = new Feeds(Settings.of(1, 1).withLanes(8), LISBON, VIRGINIA).loadUnevenly(750_000);
-    try (var world = feeds.world) {
-      feeds.change(0, 1, path -> path.extraNanos = ofMillis(1440).toNanos());
-      feeds.change(1, 0, path -> path.extraNanos = ofMillis(1440).toNanos());
+    try (var _ = feeds.world) {
+      lengthen(feeds, 0, 1, 1440);
+      assertNoBottleneck(feeds);
+    }
+  }
 
-      for (int second = 0; second < 15; second++) {
-        feeds.run(1);
-        assertEquals(List.of(), RelayJudge.relay(world.machines.getFirst()).report().bottlenecks());
-      }
+  @Test
+  void norIsOneThatGrowsByLittleMoreThanTheGapsInItsFlows() {
+    var feeds = thinFlowsToThreeRegions();
+    try (var _ = feeds.world) {
+      lengthen(feeds, 0, 2, 150);
+      assertNoBottleneck(feeds);
+    }
+  }
+
+  @Test
+  void keepsItsLanesIfNoOtherWayIsQuicker() {
+    var feeds = thinFlowsToThreeRegions();
+    try (var _ = feeds.world) {
+      long movesBefore = feeds.routeChanges(2);
+      lengthen(feeds, 0, 2, 800);
+      lengthen(feeds, 1, 2, 835);
+      assertNoBottleneck(feeds);
+      assertEquals(movesBefore, feeds.routeChanges(2));
+    }
+  }
+
+  private static Feeds thinFlowsToThreeRegions() {
+    var settings = Settings.of(3, 3, 3).withLanes(8);
+    return new Feeds(settings, LISBON, VIRGINIA, SYDNEY).loadUnevenly(250_000);
+  }
+
+  private static void lengthen(Feeds feeds, int one, int other, long millis) {
+    feeds.change(one, other, path -> path.extraNanos = ofMillis(millis).toNanos());
+    feeds.change(other, one, path -> path.extraNanos = ofMillis(millis).toNanos());
+  }
+
+  private static void assertNoBottleneck(Feeds feeds) {
+    for (int second = 0; second < 15; second++) {
+      var planner = feeds.run(1).world.machines.getFirst();
+      assertEquals(List.of(), RelayJudge.relay(planner).report().bottlenecks());
     }
   }
 }
