@@ -83,6 +83,11 @@ final class DatagramSocket implements Datagrams {
     if (path.cuts > 0 || peer == null || !hasKeys(peer, path)) return;
     if (datagram.length > path.carriedBytes || !peer.admits(process)) return;
     int bytes = datagram.length + PACKET_OVERHEAD_BYTES;
+    process.host.costs.passDatagram(bytes, () -> leaveRegion(path, peer, datagram, leftAtNanos));
+  }
+
+  private void leaveRegion(Wires.Path path, Instance peer, byte[] datagram, long leftAtNanos) {
+    int bytes = datagram.length + PACKET_OVERHEAD_BYTES;
     if (path.egress == null) cross(path, peer, datagram, leftAtNanos);
     else if (path.egress.admits(bytes)) {
       world.time.after(path.egress.enqueue(bytes), () -> cross(path, peer, datagram, leftAtNanos));
@@ -102,8 +107,10 @@ final class DatagramSocket implements Datagrams {
     world.time.after(
         delayNanos,
         () -> {
-          if (path.cuts == 0)
-            peer.socket.arrive(process.machine, datagram, leftAtNanos, sentAtNanos);
+          if (path.cuts > 0) return;
+          peer.host.costs.passDatagram(
+              datagram.length + PACKET_OVERHEAD_BYTES,
+              () -> peer.socket.arrive(process.machine, datagram, leftAtNanos, sentAtNanos));
         });
   }
 

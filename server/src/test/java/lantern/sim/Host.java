@@ -21,6 +21,8 @@ public abstract class Host {
   /** Draws how long each turn keeps its core thread. The turn's datagrams leave when it ends. */
   public LongSupplier turnNanos = () -> 0;
 
+  public final HostCosts costs = new HostCosts(this);
+
   /** How fast its core thread empties the UDP socket, or 0 for at once. */
   public long readBytesPerSecond;
 

@@ -150,6 +150,11 @@ public final class Wires {
     /** An empty frame stands for the end of the connection. */
     private void transmit(byte[] bytes) {
       outgoingBytes += bytes.length;
+      process.host.costs.passFrame(
+          bytes.length, () -> remote.costs.passFrame(bytes.length, () -> enter(bytes)));
+    }
+
+    private void enter(byte[] bytes) {
       var bottleneck = path(process.host, remote).bottleneck;
       if (bottleneck == null) {
         travel(bytes);

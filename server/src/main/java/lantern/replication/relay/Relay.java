@@ -38,7 +38,7 @@ import lantern.replication.relay.message.RelayCodec;
 import lantern.replication.relay.message.RelayMessage;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.message.WanCodec;
-import lantern.replication.relay.state.DiskThrottle;
+import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.HomeLanes;
 import lantern.replication.relay.state.LinkScheduler;
 import lantern.replication.relay.state.Neighbourhood;
@@ -46,6 +46,7 @@ import lantern.replication.relay.state.PullWindow;
 import lantern.replication.relay.state.RelayContext;
 import lantern.replication.relay.state.RelayCounters;
 import lantern.replication.relay.state.RelayReport;
+import lantern.replication.relay.state.RoundTrips;
 import lantern.replication.wan.Wan;
 import lantern.replication.wan.WanLink;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,6 @@ import org.jspecify.annotations.Nullable;
 /** Moves committed entries between the replicas of a region, and between regions. */
 public final class Relay implements Endpoint, Wan.Listener {
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
-  private static final long RETRY_NANOS = MILLISECONDS.toNanos(4);
   private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(2500);
   private static final long CONFIRMED_CUT_OFF_NANOS = SECONDS.toNanos(1);
   private static final long MAX_DRAIN_NANOS = SECONDS.toNanos(6);
@@ -62,6 +62,7 @@ public final class Relay implements Endpoint, Wan.Listener {
   private static final long PACE_PER_PACKET_NANOS = MICROSECONDS.toNanos(500);
 
   private final RelayContext context;
+  private final RoundTrips roundTrips;
   private final Map<LaneId, LaneRelay> byId = new LinkedHashMap<>();
   private final Map<Integer, LaneRelay> byKey = new HashMap<>();
   private final List<LaneRelay> lanes = new ArrayList<>();
@@ -106,9 +107,10 @@ public final class Relay implements Endpoint, Wan.Listener {
             wan,
             new Routing(self, topology, wan, health.routing(), nowNanos),
             new LinkScheduler(),
-            new DiskThrottle(nowNanos),
+            new BacklogPace(nowNanos),
             reserve,
             new Encoder<>(RelayCodec::write));
+    this.roundTrips = new RoundTrips(context.pace(), nowNanos);
     this.tickAtNanos = nowNanos;
     this.spreadAtNanos = nowNanos;
     topology.follow(atNanos -> relist(lanes, atNanos), nowNanos);
@@ -152,8 +154,10 @@ public final class Relay implements Endpoint, Wan.Listener {
       case RelayMessage.Status status -> receive(link, status, nowNanos);
       case RelayMessage.Clear clear -> context.neighbourhood().receive(link, clear);
       case RelayMessage.Call(long number) -> new RelayMessage.Answer(number).sendOn(link, nowNanos);
-      case RelayMessage.Answer answer ->
+      case RelayMessage.Answer answer -> {
+        if (!roundTrips.receive(answer, nowNanos))
           context.neighbourhood().rollCall().receive(link.peer(), answer);
+      }
       case RelayMessage.OfLane message -> receive(link, message, nowNanos);
     }
   }
@@ -309,7 +313,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     }
     for (var lane : spreading) {
       if (!lane.outlets().hasWork()) continue;
-      return spreadAtNanos > nowNanos ? spreadAtNanos : nowNanos + RETRY_NANOS;
+      return spreadAtNanos > nowNanos ? spreadAtNanos : nowNanos + RelayTiming.RETRY_NANOS;
     }
     return Long.MAX_VALUE;
   }
@@ -349,6 +353,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     }
     tickAtNanos = nowNanos + RelayTiming.TICK_NANOS;
     neighbourhood.tick(nowNanos);
+    roundTrips.tick(neighbourhood.heard(), nowNanos);
     if (neighbourhood.hasLostAt(nowNanos)) for (var lane : lanes) lane.children().announce();
     for (var lane : lanes) lane.tick(nowNanos);
     stirred.addAll(lanes);

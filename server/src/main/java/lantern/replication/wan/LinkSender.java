@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.meter.RecentRate;
 import lantern.base.peer.Datagrams;
 import lantern.replication.wan.Header.Kind;
 import lantern.replication.wan.Header.Pace;
@@ -40,7 +41,7 @@ final class LinkSender {
   private static final long MAX_BURST_BYTES = 256 << 10;
 
   /** What has lately been sent is averaged over this long. */
-  private static final double RECENT_NANOS = 200e6;
+  private static final long RECENT_NANOS = MILLISECONDS.toNanos(200);
 
   /** When other flows are shed, the rest may send this many times as much, to make up for drops. */
   private static final double FREED_GAIN = 1.5;
@@ -53,6 +54,7 @@ final class LinkSender {
   private final Headers headers;
   private final Parity parity = new Parity();
   private final Comeback comeback;
+  private final RecentRate recent = new RecentRate(RECENT_NANOS);
 
   private ByteBuffer open = ByteBuffer.allocate(0);
   private Priority openPriority = Priority.CONTROL;
@@ -68,7 +70,6 @@ final class LinkSender {
   private long heldBackUntilNanos = Long.MIN_VALUE;
   private boolean sawQueue = true;
   private long roundTripNanos;
-  private double recentBytes;
   private long freedRate;
   private long freedUntilNanos = Long.MIN_VALUE;
   private boolean isWaiting;
@@ -116,7 +117,7 @@ final class LinkSender {
 
   /** The grant is about to fall, for drops that were other flows' doing. Those have now stopped. */
   void takeFreedRoom(long nowNanos) {
-    freedRate = (long) (FREED_GAIN * Math.max(recentRate(nowNanos), (double) demand));
+    freedRate = (long) (FREED_GAIN * Math.max(recent.perSecond(nowNanos), (double) demand));
     freedUntilNanos = freedRate > 0 ? nowNanos + FREED_NANOS : Long.MIN_VALUE;
   }
 
@@ -126,15 +127,7 @@ final class LinkSender {
   }
 
   void noteOthersQueue(long nowNanos) {
-    comeback.backOff(recentRate(nowNanos), demand, nowNanos);
-  }
-
-  private double recentRate(long nowNanos) {
-    return fadedBytes(nowNanos) * 1e9 / RECENT_NANOS;
-  }
-
-  private double fadedBytes(long nowNanos) {
-    return recentBytes * Math.exp((sentAtNanos - nowNanos) / RECENT_NANOS);
+    comeback.backOff(recent.perSecond(nowNanos), demand, nowNanos);
   }
 
   long demand() {
@@ -278,7 +271,7 @@ final class LinkSender {
     boolean isData = priority != Priority.CONTROL;
     if (isData) pay(datagram.length, priority, nowNanos);
     headers.next(kind, place, isData, pace(nowNanos), nowNanos).write(ByteBuffer.wrap(datagram));
-    recentBytes = fadedBytes(nowNanos) + datagram.length;
+    recent.add(datagram.length, nowNanos);
     sentAtNanos = nowNanos;
     datagrams.sendTimed(peer, datagram, Header.SENT_AT_OFFSET);
   }

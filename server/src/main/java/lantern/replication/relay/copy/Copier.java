@@ -183,6 +183,14 @@ public final class Copier {
     }
   }
 
+  /** Stores what has waited for the index, and returns when to call again. */
+  public long turn(long nowNanos) {
+    if (inlet == null) return Long.MAX_VALUE;
+    inlet.store(nowNanos);
+    inlet.grant(windowBytes, nowNanos);
+    return inlet.waitsForIndex() ? nowNanos + RelayTiming.RETRY_NANOS : Long.MAX_VALUE;
+  }
+
   /** A copy that this replica had no room for is not the neighbour's failure. */
   private void noteEnd(Peer source, long nowNanos) {
     boolean hasFailed =

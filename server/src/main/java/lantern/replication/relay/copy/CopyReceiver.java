@@ -95,6 +95,10 @@ public final class CopyReceiver {
     return senderUnfedNanos;
   }
 
+  boolean waitsForIndex() {
+    return !held.isEmpty() && localLane.waitsForIndex();
+  }
+
   long takenBytes() {
     return takenBytes;
   }
@@ -134,6 +138,7 @@ public final class CopyReceiver {
     boolean freesRoom =
         !lane.log().hasRoom() && !(flow instanceof Entries) && localLane.hasGrownSinceSnapshot();
     return (isHeartbeat(flow) || freesRoom || lane.mayTakeMore())
+        && (isHeartbeat(flow) || !(flow instanceof Entries) || !localLane.waitsForIndex())
         && (heads == null || heads.hasRoom())
         && (!(flow instanceof Install install) || lane.prepareToInstall(install.first()));
   }
@@ -181,7 +186,7 @@ public final class CopyReceiver {
       // Consensus may have committed it meanwhile.
       if (entry.position() <= localLane.position()) continue;
       if (!entry.follows(lane.committed())) return false;
-      lane.adopt(entry);
+      localLane.adopt(entry);
       tally.admitted(entry);
     }
     var vouched = message.vouched();

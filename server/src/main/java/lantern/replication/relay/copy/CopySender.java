@@ -12,7 +12,9 @@ import lantern.base.peer.Encoder;
 import lantern.base.peer.Link;
 import lantern.replication.relay.message.RelayMessage;
 import lantern.replication.relay.message.RelayMessage.Pull;
-import lantern.replication.relay.state.DiskThrottle;
+import lantern.replication.relay.message.RelayTiming;
+import lantern.replication.relay.state.BacklogPace;
+import lantern.replication.relay.state.BacklogPace.PaceGate;
 import lantern.replication.relay.state.HomeLanes;
 import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.RelayContext;
@@ -45,7 +47,8 @@ final class CopySender {
   private final LocalLane localLane;
   private final LaneLog log;
   private final HomeLanes home;
-  private final DiskThrottle throttle;
+  private final BacklogPace pace;
+  private final PaceGate gate;
   private final Encoder<RelayMessage> encoder;
   private final boolean crossesRegions;
   private final long pulledAtNanos;
@@ -70,7 +73,8 @@ final class CopySender {
     this.localLane = localLane;
     this.log = localLane.lane().log();
     this.home = context.home();
-    this.throttle = context.throttle();
+    this.pace = context.pace();
+    this.gate = pace.new PaceGate();
     this.encoder = context.encoder();
     this.crossesRegions = crossesRegions;
     this.pulledAtNanos = nowNanos;
@@ -174,7 +178,7 @@ final class CopySender {
     return switch (phase) {
       case Parked _, Ended _ -> false;
       case CopyingHeads copying ->
-          throttle.isOpen(nowNanos) && copying.export.isReady() && sendHeads(copying, nowNanos);
+          gate.isPaidUp(nowNanos) && copying.export.isReady() && sendHeads(copying, nowNanos);
       case Installing installing -> sendInstall(installing, nowNanos);
       case Streaming _ -> sendEntries(nowNanos);
     };
@@ -184,7 +188,7 @@ final class CopySender {
     var piece = copying.export.next();
     if (piece.isPresent()) {
       sentBytes += piece.get().length;
-      throttle.spend(piece.get().length, nowNanos);
+      gate.pay(piece.get().length, nowNanos);
       new RelayMessage.Heads(localLane.id(), piece.get()).sendOn(link, nowNanos);
       return true;
     }
@@ -212,16 +216,18 @@ final class CopySender {
     long next = sent.position() + 1;
     if (next > localLane.position()) return lose(nowNanos);
     boolean fromDisk = log.recent(next).isEmpty();
-    if (fromDisk && !throttle.isOpen(nowNanos)) return false;
-    var read = log.read(next, (int) Math.min(frameBytes, creditThroughBytes - sentBytes));
+    if (fromDisk && !gate.isOpen(nowNanos)) return false;
+    long maxBytes = Math.min(frameBytes, creditThroughBytes - sentBytes);
+    if (fromDisk) maxBytes = Math.min(maxBytes, pace.passesWithin(RelayTiming.TICK_NANOS, 0));
+    var read = log.read(next, (int) maxBytes);
     if (read instanceof Read.Pending) return false;
     if (!(read instanceof Read.Entries(var entries)) || !continuesSent(entries)) {
       return lose(nowNanos);
     }
-    long bytes = 0;
-    for (var entry : entries) bytes += entry.sizeBytes();
-    if (fromDisk) throttle.spend(bytes, nowNanos);
-    sentBytes += bytes;
+    for (var entry : entries) {
+      if (fromDisk) gate.pass(entry, nowNanos);
+      sentBytes += entry.sizeBytes();
+    }
     sent = entries.getLast().logId();
     send(entries, nowNanos);
     return true;

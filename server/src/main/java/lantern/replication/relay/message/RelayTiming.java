@@ -7,6 +7,9 @@ public final class RelayTiming {
   /** How often each lane checks its timers. */
   public static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
+  /** How soon to look again at work that waits for a disk, the index or the backlogs' pace. */
+  public static final long RETRY_NANOS = MILLISECONDS.toNanos(4);
+
   /** Progress of a busy lane. */
   public static final long FAST_NANOS = MILLISECONDS.toNanos(25);
 

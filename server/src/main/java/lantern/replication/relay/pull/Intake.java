@@ -88,7 +88,7 @@ public final class Intake {
     this.duty = duty;
     this.bulletins = bulletins;
     this.tally = tally;
-    this.reassembly = new Reassembly(localLane, tally, new PullWindow(context));
+    this.reassembly = new Reassembly(localLane, tally, new PullWindow(context), context.pace());
     this.handoff = new Handoff(context, reassembly);
     this.takeover = new Takeover(context.neighbourhood());
     this.reunitedAtNanos = nowNanos;
@@ -131,9 +131,11 @@ public final class Intake {
 
   /** Acts on what has arrived, and returns the latest time for the next turn. */
   public long turn(long nowNanos) {
-    if (puller != null) return puller.turn(duty.claim() == Claim.PULLER, nowNanos);
+    long nextNanos = copier.turn(nowNanos);
+    if (puller != null)
+      return Math.min(nextNanos, puller.turn(duty.claim() == Claim.PULLER, nowNanos));
     if (!reassembly.followLane()) reassembly.clear();
-    return Long.MAX_VALUE;
+    return nextNanos;
   }
 
   /** A puller collects what its neighbours have, stored or not, before it asks across a link. */

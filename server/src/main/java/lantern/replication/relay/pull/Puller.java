@@ -234,7 +234,7 @@ public final class Puller {
    */
   long turn(boolean hasDuty, long nowNanos) {
     startOverIfNeeded(nowNanos);
-    if (hasDuty) reassembly.store();
+    long storeAtNanos = hasDuty ? reassembly.store(nowNanos) : Long.MAX_VALUE;
     sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
     if (needsSteering(nowNanos)) steer(nowNanos);
     long nextNanos = mayPull ? repairs.ask(reassembly, nextParent(), nowNanos) : Long.MAX_VALUE;
@@ -248,7 +248,7 @@ public final class Puller {
       long silentAtNanos = sources.silentAtNanos(source, nowNanos);
       if (silentAtNanos > nowNanos) nextNanos = Math.min(nextNanos, silentAtNanos);
     }
-    return nextNanos;
+    return Math.min(nextNanos, storeAtNanos);
   }
 
   /** Expects nothing more from any source. What has arrived stays with the lane. */
@@ -403,7 +403,7 @@ public final class Puller {
   }
 
   private void order(RemoteSource source, ParentSubscription subscription, long nowNanos) {
-    long roomBytes = reassembly.window().bytes() - reassembly.heldBytesBefore(subscription.next());
+    long roomBytes = windowBytes(source) - reassembly.heldBytesBefore(subscription.next());
     long skipRate = repairs.skipRate(source, nowNanos);
     var order =
         subscription.order(
@@ -411,6 +411,13 @@ public final class Puller {
     if (order != null) codec.send(source.link(), order, nowNanos);
     if (order != null && !sources.isHeard(source, nowNanos))
       subscription.repeatOrder(nowNanos + RelayTiming.SLOW_NANOS);
+  }
+
+  /** Receiving costs the hosts too, so it asks only for what the pace will soon let it store. */
+  private long windowBytes(RemoteSource source) {
+    long laneRate = source.advert() instanceof Advert advert ? advert.rate() : 0;
+    long nanos = source.link().roundTripNanos() + RelayTiming.POLL_NANOS;
+    return Math.min(reassembly.window().bytes(), context.pace().passesWithin(nanos, laneRate));
   }
 
   private void writeOff(RemoteSource source, long nowNanos) {

@@ -11,9 +11,12 @@ import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.Ranges;
 import lantern.replication.relay.message.Ranges.Range;
 import lantern.replication.relay.message.RelayMessage.Held;
+import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.message.WanCodec;
 import lantern.replication.relay.message.WanMessage.Piece;
 import lantern.replication.relay.message.WanMessage.Watermark;
+import lantern.replication.relay.state.BacklogPace;
+import lantern.replication.relay.state.BacklogPace.PaceGate;
 import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.PullWindow;
 import lantern.replication.relay.state.RelayCounters;
@@ -35,6 +38,7 @@ public final class Reassembly {
   private final LocalLane localLane;
   private final RelayCounters tally;
   private final PullWindow window;
+  private final PaceGate gate;
   private final Ranges held = new Ranges();
   private final Ranges wanted = new Ranges();
   private final TreeMap<Long, byte[]> entries = new TreeMap<>();
@@ -52,10 +56,11 @@ public final class Reassembly {
    */
   private long guard;
 
-  Reassembly(LocalLane localLane, RelayCounters tally, PullWindow window) {
+  Reassembly(LocalLane localLane, RelayCounters tally, PullWindow window, BacklogPace pace) {
     this.localLane = localLane;
     this.tally = tally;
     this.window = window;
+    this.gate = pace.new PaceGate();
     this.mark = localLane.mark();
     clear();
   }
@@ -275,13 +280,21 @@ public final class Reassembly {
     watermarks.put(watermark.mark().position(), watermark);
   }
 
-  /** Moves whole entries into the log, as far as that has room. */
-  void store() {
+  /**
+   * Moves whole entries into the log, as far as that has room. The region's copies, slices and
+   * deliveries all follow from this, so here a backlog is paced. Returns when to call again.
+   */
+  long store(long nowNanos) {
+    long nextNanos = Long.MAX_VALUE;
     var lane = localLane.lane();
     for (long position = mark.position() + 1;
         !broken && position < Offsets.position(guard) && isWhole(position);
         position++) {
       if (!lane.mayTakeMore()) break;
+      if (!gate.isOpen(nowNanos) || localLane.waitsForIndex()) {
+        nextNanos = Math.max(gate.opensAtNanos(), nowNanos + RelayTiming.RETRY_NANOS);
+        break;
+      }
       byte[] whole = entries.remove(position);
       var entry = whole == null ? null : Entry.read(ByteBuffer.wrap(whole)).orElse(null);
       if (entry == null || !entry.follows(lane.committed())) {
@@ -289,12 +302,14 @@ public final class Reassembly {
         break;
       }
       bytes -= entry.sizeBytes();
-      lane.adopt(entry);
+      gate.pass(entry, nowNanos);
+      localLane.adopt(entry);
       tally.assembled(entry);
       mark = localLane.mark();
       held.remove(0, start());
     }
     vouch();
+    return nextNanos;
   }
 
   /** A watermark counts only for the history that it was made of. */

@@ -12,7 +12,7 @@ import lantern.replication.relay.message.WanMessage.Report;
 import lantern.replication.relay.message.WanMessage.Request;
 import lantern.replication.relay.message.WanMessage.Shedding;
 import lantern.replication.relay.message.WanMessage.Upstream;
-import lantern.replication.relay.state.DiskThrottle;
+import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.LaneRate;
 import lantern.replication.relay.state.LinkScheduler;
 import lantern.replication.relay.state.LocalLane;
@@ -27,14 +27,12 @@ final class Child implements LinkScheduler.Sender {
   /** A piece holds at least an entry's header, unless the entry or the range ends sooner. */
   private static final int MIN_PIECE_BYTES = 2 * Entry.HEADER_BYTES;
 
-  private static final long LOAD_NANOS = RelayTiming.FAST_NANOS / 5;
-
   private final WanLink link;
   private final Egress egress;
   private final LocalLane localLane;
   private final LaneRate rate;
   private final WanCodec codec;
-  private final DiskThrottle throttle;
+  private final BacklogPace pace;
   private final RequestedRanges requests;
 
   /** Kept when it is over, so that a puller that missed the fence can be told it again. */
@@ -60,8 +58,8 @@ final class Child implements LinkScheduler.Sender {
     this.localLane = localLane;
     this.rate = rate;
     this.codec = new WanCodec(localLane.id());
-    this.throttle = context.throttle();
-    this.requests = new RequestedRanges(new EntryCursor(localLane.lane().log(), throttle));
+    this.pace = context.pace();
+    this.requests = new RequestedRanges(new EntryCursor(localLane.lane().log(), pace));
     this.session = link.peerSession();
     this.heardAtNanos = nowNanos;
     this.requestedAtNanos = nowNanos - RelayTiming.LEASE_NANOS;
@@ -132,7 +130,7 @@ final class Child implements LinkScheduler.Sender {
       }
       case Order order -> {
         if (outflow == null || outflow.id() != order.subscription()) {
-          outflow = new Outflow(order, localLane, throttle, nowNanos);
+          outflow = new Outflow(order, localLane, pace, nowNanos);
           beatAtNanos = nowNanos;
         }
         outflow.obey(order, rate.entriesPerSecond(), nowNanos);
@@ -203,7 +201,7 @@ final class Child implements LinkScheduler.Sender {
   @Override
   public long finishTurn(boolean linkIsReady, long nowNanos) {
     boolean isLoading = !requests.isEmpty() || (outflow != null && outflow.isLoading());
-    long nextNanos = isLoading && linkIsReady ? nowNanos + LOAD_NANOS : Long.MAX_VALUE;
+    long nextNanos = isLoading && linkIsReady ? nowNanos + RelayTiming.RETRY_NANOS : Long.MAX_VALUE;
     if (!linkIsReady) requests.giveBackIfOverdue(nowNanos);
     var served = requests.news();
     if (served != null) codec.send(link, served, nowNanos);

@@ -3,7 +3,8 @@ package lantern.replication.relay.serve;
 import java.util.List;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
-import lantern.replication.relay.state.DiskThrottle;
+import lantern.replication.relay.state.BacklogPace;
+import lantern.replication.relay.state.BacklogPace.PaceGate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the committed entries that a sender is cutting into pieces, and keeps them at hand. */
@@ -11,12 +12,13 @@ final class EntryCursor {
   private static final int READ_BYTES = 256 << 10;
 
   private final LaneLog log;
-  private final DiskThrottle throttle;
+  private final PaceGate gate;
   private List<Entry> atHand = List.of();
+  private long passedThrough;
 
-  EntryCursor(LaneLog log, DiskThrottle throttle) {
+  EntryCursor(LaneLog log, BacklogPace pace) {
     this.log = log;
-    this.throttle = throttle;
+    this.gate = pace.new PaceGate();
   }
 
   boolean holds(long position) {
@@ -27,18 +29,29 @@ final class EntryCursor {
     return position > log.committedThrough();
   }
 
-  /** Null while an entry that the log {@link #holds} is being loaded. */
+  /** Null while an entry that the log {@link #holds} is being loaded, or waits for the pace. */
   @Nullable Entry get(long position, long nowNanos) {
     long index = atHand.isEmpty() ? -1 : position - atHand.getFirst().position();
-    if (index >= 0 && index < atHand.size()) return atHand.get((int) index);
-    atHand = log.recent(position).map(List::of).orElse(List.of());
-    if (atHand.isEmpty()
-        && throttle.isOpen(nowNanos)
-        && log.read(position, READ_BYTES) instanceof LaneLog.Read.Entries(var entries)) {
-      atHand = entries;
-      for (var entry : entries) throttle.spend(entry.sizeBytes(), nowNanos);
+    if (index < 0 || index >= atHand.size()) {
+      load(position);
+      index = 0;
     }
-    return atHand.isEmpty() ? null : atHand.getFirst();
+    if (atHand.isEmpty()) return null;
+    var entry = atHand.get((int) index);
+    if (position > passedThrough) {
+      if (!gate.isOpen(nowNanos)) return null;
+      gate.pass(entry, nowNanos);
+      passedThrough = position;
+    }
+    return entry;
+  }
+
+  /** What is still in memory has only just come here, so it is live or has been paced already. */
+  private void load(long position) {
+    atHand = log.recent(position).map(List::of).orElse(List.of());
+    passedThrough = position - 1 + atHand.size();
+    if (atHand.isEmpty()
+        && log.read(position, READ_BYTES) instanceof LaneLog.Read.Entries(var read)) atHand = read;
   }
 
   void release() {

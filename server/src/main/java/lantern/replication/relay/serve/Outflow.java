@@ -12,7 +12,7 @@ import lantern.replication.relay.message.WanMessage.Shedding;
 import lantern.replication.relay.message.WanMessage.Stop;
 import lantern.replication.relay.message.WanMessage.Verdict;
 import lantern.replication.relay.message.WanMessage.Watermark;
-import lantern.replication.relay.state.DiskThrottle;
+import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.LocalLane;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +44,10 @@ final class Outflow {
   /** It was over by the puller's last order, so it did not end for want of orders. */
   private boolean wasLeft;
 
-  Outflow(Order first, LocalLane localLane, DiskThrottle throttle, long nowNanos) {
+  Outflow(Order first, LocalLane localLane, BacklogPace pace, long nowNanos) {
     this.id = first.subscription();
     this.localLane = localLane;
-    this.entries = new EntryCursor(localLane.lane().log(), throttle);
+    this.entries = new EntryCursor(localLane.lane().log(), pace);
     this.askedAfter = first.mark();
     this.askedAtNanos = nowNanos;
     this.next = first.from();

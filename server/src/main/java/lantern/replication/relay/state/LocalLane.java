@@ -31,6 +31,7 @@ public final class LocalLane {
   private final Lane lane;
   private final Region region;
   private final LagHistory timeline = new LagHistory();
+  private final UnappliedEntries unapplied;
   private long fedAtNanos;
   private boolean disputed;
   private long subscriptions;
@@ -39,6 +40,7 @@ public final class LocalLane {
   public LocalLane(Lane lane, Region region, long nowNanos) {
     this.lane = lane;
     this.region = region;
+    this.unapplied = new UnappliedEntries(lane);
     this.fedAtNanos = nowNanos - HOURS.toNanos(1);
   }
 
@@ -87,6 +89,18 @@ public final class LocalLane {
     return applied >= position()
         ? lane.committed().logId()
         : new LogId(lane.committed().epoch(), applied, Entry.NONE.chain());
+  }
+
+  /** Stores the next entry, which has committed elsewhere. */
+  public void adopt(Entry entry) {
+    lane.adopt(entry);
+    // A voter's log is needed for commits, however far behind its index is.
+    if (!isHome()) unapplied.add(entry);
+  }
+
+  /** Whether the index has so much left to apply that storing more would only slow it down. */
+  public boolean waitsForIndex() {
+    return unapplied.areTooMany();
   }
 
   /** Whether another copy goes further. It may yet be of another history; its sender checks. */

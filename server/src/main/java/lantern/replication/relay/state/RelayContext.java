@@ -22,6 +22,6 @@ public record RelayContext(
     Wan wan,
     Routing routing,
     LinkScheduler scheduler,
-    DiskThrottle throttle,
+    BacklogPace pace,
     PullWindow.Reserve reserve,
     Encoder<RelayMessage> encoder) {}

@@ -14,7 +14,7 @@ import lantern.replication.relay.Pair;
 import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.WanMessage.Order;
 import lantern.replication.relay.message.WanMessage.Stop;
-import lantern.replication.relay.state.DiskThrottle;
+import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.LocalLane;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +46,7 @@ class OutflowTest {
   private static Outflow subscribe(LocalLane child, LocalLane parent) {
     var order =
         new Order(1, child.mark(), Offsets.startOf(child.position() + 1), Stop.NO, 999, 0, false);
-    var outflow = new Outflow(order, parent, new DiskThrottle(0), 0);
+    var outflow = new Outflow(order, parent, new BacklogPace(0), 0);
     outflow.obey(order, 0, 0);
     return outflow;
   }

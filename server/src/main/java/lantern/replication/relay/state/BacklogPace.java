@@ -1,0 +1,133 @@
+package lantern.replication.relay.state;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import lantern.base.log.Entry;
+import lantern.base.meter.RecentRate;
+import lantern.replication.relay.message.RelayTiming;
+
+/**
+ * Gives backlogs what live work leaves of this region's hosts. Every stream may move a little
+ * faster than its lane was written, for free. Beyond that, all of a replica's streams share one
+ * rate, whether they bring a backlog into the region or read one from the disk for another replica.
+ *
+ * <p>As in LEDBAT, the rate steers a delay towards a target. The delay is a {@link RoundTrips round
+ * trip} to the neighbours, which waits for the same processors and networks as a commit does.
+ */
+public final class BacklogPace {
+  /** A stream this much faster than real time is never held back, so every backlog shrinks. */
+  private static final double FREE_SPEED = 1.25;
+
+  /** No stream saves up more time than this, or waits longer for one entry. */
+  private static final long HORIZON_NANOS = MILLISECONDS.toNanos(500);
+
+  /** In bytes a second. The rate starts at the most, so a backlog waits only once hosts queue. */
+  private static final double MAX_RATE = 100e6;
+
+  private static final double MIN_RATE = 16e3;
+
+  /** The target is this much more than twice the round trip that backlogs have no part in. */
+  private static final long MARGIN_NANOS = MILLISECONDS.toNanos(10);
+
+  /** With no delay the rate doubles in this time. It falls up to twice as fast. */
+  private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final double CALM_MEMORY_NANOS = 5e9;
+
+  private final RecentRate free = new RecentRate(DOUBLING_NANOS / 2);
+  private final RecentRate paid = new RecentRate(DOUBLING_NANOS / 2);
+  private double rate = MAX_RATE;
+  private double calmNanos;
+  private long lastTripNanos;
+  private long inUseUntilNanos = Long.MIN_VALUE;
+  private long spentUntilNanos;
+  private long steeredAtNanos;
+
+  public BacklogPace(long nowNanos) {
+    this.spentUntilNanos = nowNanos;
+    this.steeredAtNanos = nowNanos;
+  }
+
+  /** At most how much of a lane that grows at this rate would now pass in so long. */
+  public long passesWithin(long nanos, long laneRate) {
+    return (long) ((FREE_SPEED * (double) laneRate + rate) * (double) nanos / 1e9);
+  }
+
+  /** Whether some stream has lately gone faster than is free. */
+  boolean isInUse(long nowNanos) {
+    return nowNanos < inUseUntilNanos;
+  }
+
+  /** While answers are overdue, backlogs stop. So no guess at the rate can build a long queue. */
+  void noteUnanswered(long ageNanos, long nowNanos) {
+    if ((double) ageNanos > 2 * targetNanos())
+      spentUntilNanos = Math.max(spentUntilNanos, nowNanos + RelayTiming.TICK_NANOS);
+  }
+
+  /** One long round trip may be a pause, so only the shorter of two counts. */
+  void steer(long tripNanos, long nowNanos) {
+    double standingNanos = (double) Math.min(tripNanos, lastTripNanos);
+    double elapsedNanos = (double) (nowNanos - steeredAtNanos);
+    lastTripNanos = tripNanos;
+    steeredAtNanos = nowNanos;
+
+    double delayNanos = Math.min(standingNanos, 3 * targetNanos());
+    double room = 1 - delayNanos / targetNanos();
+    double trifle = Math.clamp(free.perSecond(nowNanos) / 8, MIN_RATE, MAX_RATE);
+    // A delay that stays while backlogs take next to nothing is not their doing.
+    if (paid.perSecond(nowNanos) < 2 * trifle)
+      calmNanos -= (delayNanos - calmNanos) * Math.expm1(-elapsedNanos / CALM_MEMORY_NANOS);
+
+    if (room < 0) rate = Math.min(rate, paid.perSecond(nowNanos));
+    double doublings = Math.min(1, elapsedNanos / DOUBLING_NANOS);
+    // What is added evens out the speeds of replicas that fill the same queues.
+    double next = rate * Math.pow(2, room * doublings) + trifle * doublings;
+    rate = isInUse(nowNanos) ? Math.clamp(next, trifle, MAX_RATE) : MAX_RATE;
+  }
+
+  private double targetNanos() {
+    return 2 * calmNanos + MARGIN_NANOS;
+  }
+
+  /** One stream's way through. Each waits for what it has spent, so streams take turns. */
+  public final class PaceGate {
+    private long freeAtNanos = Long.MIN_VALUE;
+    private long paidAtNanos = Long.MIN_VALUE;
+    private long clockMillis = Long.MAX_VALUE;
+
+    /** When the next entry may pass. */
+    public long opensAtNanos() {
+      return Math.min(freeAtNanos, paidAtNanos);
+    }
+
+    public boolean isOpen(long nowNanos) {
+      return nowNanos >= opensAtNanos();
+    }
+
+    public void pass(Entry entry, long nowNanos) {
+      long stepNanos = MILLISECONDS.toNanos(entry.clockMillis() - clockMillis);
+      clockMillis = entry.clockMillis();
+      if (nowNanos < freeAtNanos) {
+        pay(entry.sizeBytes(), nowNanos);
+      } else {
+        free.add(entry.sizeBytes(), nowNanos);
+        long costNanos = (long) (Math.clamp(stepNanos, 0, HORIZON_NANOS) / FREE_SPEED);
+        freeAtNanos = Math.max(freeAtNanos, nowNanos - HORIZON_NANOS) + costNanos;
+      }
+    }
+
+    /** For a snapshot's heads, which were written at no speed, so that none are free. */
+    public boolean isPaidUp(long nowNanos) {
+      return nowNanos >= paidAtNanos;
+    }
+
+    public void pay(long bytes, long nowNanos) {
+      paid.add(bytes, nowNanos);
+      inUseUntilNanos = nowNanos + 2 * HORIZON_NANOS;
+      long fromNanos = Math.max(spentUntilNanos, nowNanos - RelayTiming.FAST_NANOS);
+      long costNanos = (long) ((double) bytes * 1e9 / rate);
+      spentUntilNanos = Math.min(fromNanos + costNanos, nowNanos + HORIZON_NANOS);
+      paidAtNanos = spentUntilNanos;
+    }
+  }
+}
