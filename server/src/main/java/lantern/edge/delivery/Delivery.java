@@ -62,6 +62,10 @@ public final class Delivery {
   private long nowNanos;
   private long nextTickNanos;
   private int ticks;
+
+  /** So many rounds may still have sessions whose events were left for their review. */
+  private int roundsOwed;
+
   private volatile OptionalLong mostServedAsOfNanos = OptionalLong.empty();
 
   /**
@@ -152,6 +156,16 @@ public final class Delivery {
     lines.add(session, mayLinger, nowNanos);
   }
 
+  /**
+   * Whether a new event is to wait for its session's next review, or for any earlier write. A write
+   * costs far more than a frame, so a backlog that went out as it came would crowd out live events.
+   */
+  boolean leavesForReview(HomeStanding home) {
+    if (!home.isCatchingUp() || tails.isStrained(0)) return false;
+    roundsOwed = TICKS_PER_REVIEW;
+    return true;
+  }
+
   /** For a read that brought nothing: asking again at once would only spin. */
   void postpone(Subscription subscription) {
     postponed.add(subscription);
@@ -177,15 +191,17 @@ public final class Delivery {
     // Keeps to the grid, so that an owner who calls once a tick, a little early or late, misses
     // none.
     nextTickNanos += ((nowNanos - nextTickNanos) / TICK.toNanos() + 1) * TICK.toNanos();
-    boolean idle = lines.areEmpty() && !isLingering();
+    boolean idle = lines.areEmpty() && !isLingering() && roundsOwed == 0;
     if (idle || ticks == 0) tails.age(idle, liveWaitNanos, nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
     postponed.forEach(Subscription::retry);
     postponed.clear();
     ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));
     ticks = (ticks + 1) % TICKS_PER_REVIEW;
+    boolean needsRoom = roundsOwed > 0 && tails.isStrained(0);
+    roundsOwed = Math.max(0, roundsOwed - 1);
     // Good news waits for its round, so a lag that hovers at the limit cannot flood the sockets.
-    for (var round : badNews ? rounds : List.of(rounds.get(ticks))) {
+    for (var round : badNews || needsRoom ? rounds : List.of(rounds.get(ticks))) {
       for (int i = 0; i < round.size(); i++) round.get(i).review(nowNanos);
     }
     sampleLag();

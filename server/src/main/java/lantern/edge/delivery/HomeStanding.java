@@ -17,6 +17,9 @@ final class HomeStanding {
   /** A far home's lag may never get that low, so it is also enough to stay within the limit. */
   private static final long LIVE_AGAIN_AFTER_NANOS = SECONDS.toNanos(3);
 
+  /** A lag that is over this, and has fallen by a quarter of it, is a backlog on its way in. */
+  private static final long BACKLOG_MILLIS = 2 * LAGGING_AFTER_MILLIS;
+
   final Region region;
 
   /** Read before the inbox was last emptied, so every feed has the events that it covers. */
@@ -25,6 +28,8 @@ final class HomeStanding {
   private Frame.State state = Frame.State.LAGGING;
   private boolean isRecovering;
   private long overLimitAtNanos;
+  private long worstLagMillis;
+  private boolean isCatchingUp;
 
   HomeStanding(Region region, Standing standing) {
     this.region = region;
@@ -43,6 +48,9 @@ final class HomeStanding {
         || nowNanos - overLimitAtNanos >= LIVE_AGAIN_AFTER_NANOS) {
       isRecovering = false;
     }
+    boolean hasBacklog = lagMillis > BACKLOG_MILLIS && asOfNanos().isPresent();
+    worstLagMillis = hasBacklog ? Math.max(worstLagMillis, lagMillis) : 0;
+    isCatchingUp = lagMillis < worstLagMillis - BACKLOG_MILLIS / 4;
     state = status(asOfNanos(), before, nowNanos).state();
     return state != before && state != Frame.State.LIVE;
   }
@@ -52,6 +60,11 @@ final class HomeStanding {
     if (asOfNanos().isEmpty()) return;
     long heldNanos = asOfNanos().getAsLong();
     if (latest.asOfNanos().orElse(heldNanos - 1) - heldNanos < 0) standing = latest;
+  }
+
+  /** Whether the events that now arrive are seconds old, with more right behind them. */
+  boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   /** That of a connection with no backlog of its own, as of the last tick. */
