@@ -97,7 +97,7 @@ public final class Machine extends Host {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     world.topology.regions().forEach(it -> regions.put(it, world.topology.replicas(it)));
     regions.put(region, replicas.stream().map(it -> it.id).toList());
-    ownFile = new Topology(regions, world.topology.lanesPerHome(), world.topology.layout());
+    ownFile = new Topology(regions, world.topology.laneCounts(), world.topology.layout());
     return this;
   }
 

@@ -17,6 +17,7 @@ import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
 import java.util.random.RandomGenerator;
+import lantern.base.cluster.LaneCounts;
 import lantern.storage.index.IndexLimits;
 
 /** Runs worlds with random faults. {@code scripts/simulate} starts it. */
@@ -62,7 +63,9 @@ public final class Seeds {
       Consumer<World> beforeStart) {
     var random = new SplittableRandom(seed);
     var settings = draw.apply(random);
-    var world = new World(settings, random.nextLong());
+    var lanes =
+        seed % 7 == 3 ? UnevenLanes.draw(settings, seed) : LaneCounts.each(settings.lanesPerHome());
+    var world = new World(settings, lanes, random.nextLong());
     // Heads go to disk once most topics have one, but no new topic is refused.
     int topicsInMemory = world.topics.size() * (random.nextBoolean() ? 6 : 60) / 5;
     int tapBytes = random.nextBoolean() ? 1 : 1 << 20;

@@ -18,6 +18,7 @@ public enum Strain {
   EGRESS(5, 24),
   EGRESS_BURST(5, 6);
 
+  private static final int LANES = Integer.getInteger("lanes", 8);
   private static final long MBIT = 125_000;
   private static final double[] EVEN = {1, 1, 1, 1, 1, 1, 1, 1};
 
@@ -44,8 +45,8 @@ public enum Strain {
     Seeds.PRODUCT_LOG.setLevel(Level.OFF);
     var feeds =
         regions == 5
-            ? Feeds.justStarted(settings.withLanes(8), seed)
-            : Feeds.justStarted(settings.withLanes(8), seed, LISBON, VIRGINIA, SYDNEY);
+            ? Feeds.justStarted(settings.withLanes(LANES), seed)
+            : Feeds.justStarted(settings.withLanes(LANES), seed, LISBON, VIRGINIA, SYDNEY);
     try (var world = feeds.world) {
       Seeds.showProductLog(world);
       var egress = SharedCap.capEgress(world, world.in(0), Long.MAX_VALUE);

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
@@ -72,6 +73,10 @@ public final class World implements AutoCloseable {
 
   /** No machine runs yet. */
   public World(Settings settings, long seed) {
+    this(settings, LaneCounts.each(settings.lanesPerHome()), seed);
+  }
+
+  public World(Settings settings, LaneCounts laneCounts, long seed) {
     this.settings = settings;
     this.random = new SplittableRandom(seed + SEED_SHIFT);
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
@@ -81,7 +86,7 @@ public final class World implements AutoCloseable {
           new Region(name),
           IntStream.rangeClosed(1, count).mapToObj(i -> new ReplicaId(name + "-" + i)).toList());
     }
-    this.topology = new Topology(regions, settings.lanesPerHome(), settings.layout());
+    this.topology = new Topology(regions, laneCounts, settings.layout());
     regions
         .values()
         .forEach(ids -> ids.forEach(id -> machines.add(new Machine(this, machines.size(), id))));
@@ -120,7 +125,7 @@ public final class World implements AutoCloseable {
   public void layOut(Layout layout) {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     topology.regions().forEach(region -> regions.put(region, topology.replicas(region)));
-    topology = new Topology(regions, topology.lanesPerHome(), layout);
+    topology = new Topology(regions, topology.laneCounts(), layout);
   }
 
   public List<Topic> topicsOf(LaneId lane) {

@@ -56,7 +56,9 @@ final class Fanout {
     this.forwardersWanted = streams.size() + 1 >= layout.forwardingFrom() ? layout.forwarders() : 0;
     this.order = new ArrayList<>(streams);
     direct.addAll(streams);
-    Collections.rotate(order, -group.lane.id().number() * order.size() / topology.lanesPerHome());
+    var lane = group.lane.id();
+    Collections.rotate(
+        order, -lane.number() * order.size() / topology.laneCounts().of(lane.home()));
   }
 
   /** An entry has committed, this long after it was written. */

@@ -92,7 +92,7 @@ public final class Witnesses implements Endpoint {
       return;
     }
     var logIds = in.list(in::logId);
-    if (logIds.size() != topology.lanesPerHome()) {
+    if (logIds.size() != topology.laneCounts().of(home)) {
       throw new WireReader.Malformed("an answer does not fit the lanes");
     }
     var answer = new Inquiry.Answer(logIds, in.int32());

@@ -124,7 +124,8 @@ final class Partners {
 
   void receive(Link link, Credentials credentials) {
     var shown = credentials.mandates();
-    if (shown.size() != topology.lanesPerHome()) {
+    if (!topology.has(link.peer())
+        || shown.size() != topology.laneCounts().of(topology.regionOf(link.peer()))) {
       throw new WireReader.Malformed("the mandates do not fit the lanes");
     }
     for (var partner : partners) {
@@ -198,7 +199,7 @@ final class Partners {
   private void tell(Status status, boolean beats, long nowNanos) {
     if (!beats && status == told) return;
     told = status;
-    var own = IntStream.range(0, topology.lanesPerHome()).mapToObj(mandates::own).toList();
+    var own = IntStream.range(0, topology.laneCounts().of(region)).mapToObj(mandates::own).toList();
     shownOn.keySet().retainAll(tunnels.accepted());
     for (var tunnel : tunnels.accepted()) {
       if (!tunnel.link.isUp()) continue;

@@ -3,7 +3,6 @@ package lantern.replication.publish;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.function.Supplier;
-import lantern.base.cluster.Topology;
 import lantern.base.fairness.RecentUse;
 import lantern.base.fairness.Shares;
 import lantern.base.meter.Usage;
@@ -15,14 +14,15 @@ final class Rations {
   private static final long HALF_LIFE_NANOS = MINUTES.toNanos(5);
 
   /** A lane sees about this small a part of what a project does. */
-  private static final int LANES = Topology.LANES_PER_HOME;
+  private final int lanes;
 
   private final Supplier<Usage> table;
   private final RecentUse<String> projects;
   private long used;
   private long max;
 
-  Rations(Supplier<Usage> table, long nowNanos) {
+  Rations(Supplier<Usage> table, int lanes, long nowNanos) {
+    this.lanes = lanes;
     this.table = table;
     this.projects = new RecentUse<>(HALF_LIFE_NANOS, nowNanos);
   }
@@ -37,7 +37,7 @@ final class Rations {
 
   boolean admits(Topic topic) {
     long left = max - used;
-    return Shares.admits(used, left) || Shares.admits(LANES * projects.of(topic.project()), left);
+    return Shares.admits(used, left) || Shares.admits(lanes * projects.of(topic.project()), left);
   }
 
   void charge(Topic topic, int entries) {

@@ -62,7 +62,7 @@ final class Sequencer {
   /**
    * @param notStored takes back a proposal that this replica will certainly never store
    */
-  Sequencer(Lane lane, Consumer<Proposal> notStored, long nowNanos) {
+  Sequencer(Lane lane, int homeLanes, Consumer<Proposal> notStored, long nowNanos) {
     this.lane = lane;
     this.notStored = notStored;
     this.projectBatchBytes =
@@ -70,8 +70,8 @@ final class Sequencer {
     this.limits =
         new Numbering.Limits(
             new TopicThrottle(),
-            new Rations(lane.index()::keys, nowNanos),
-            new Rations(lane.index()::topics, nowNanos));
+            new Rations(lane.index()::keys, homeLanes, nowNanos),
+            new Rations(lane.index()::topics, homeLanes, nowNanos));
   }
 
   void add(Proposal proposal) {

@@ -26,7 +26,9 @@ final class Sequencers {
       Consumer<Proposal> notStored,
       long nowNanos) {
     this.sequencers =
-        homeLanes.stream().map(lane -> new Sequencer(lane, notStored, nowNanos)).toList();
+        homeLanes.stream()
+            .map(lane -> new Sequencer(lane, homeLanes.size(), notStored, nowNanos))
+            .toList();
     this.leaders = leaders;
     this.cadence = new Cadence(replicas, nowNanos);
   }

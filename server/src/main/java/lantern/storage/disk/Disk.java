@@ -93,8 +93,8 @@ public final class Disk implements AutoCloseable {
     this.host = host;
     this.files = files;
     Volume volume = host.folder.folder("lanes");
-    var identity = Identity.of(cluster, self, topology);
-    int format = identity.claim(volume);
+    var identity = Identity.of(cluster, self, topology).claim(volume, topology);
+    int format = identity.format();
     openedNanos = checkpointNanos = host.workers.nanoTime();
     origin = new Origin(volume, format, openedNanos);
     wasCopy = origin.isCopy();

@@ -1,12 +1,18 @@
 package lantern.storage.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import lantern.base.cluster.FeatureLevel;
+import lantern.base.cluster.LaneCounts;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 
@@ -16,7 +22,7 @@ import lantern.base.cluster.Topology;
  * @param cluster the cluster's name. A folder from before 0.6.0 may have none, and then takes the
  *     first that it is opened with.
  */
-record Identity(int format, String cluster, String region, String replica, int lanes) {
+record Identity(int format, String cluster, String region, String replica, LaneCounts lanes) {
   /** The newest that this release reads. */
   static final int FORMAT = formatOf(FeatureLevel.NEWEST);
 
@@ -25,7 +31,7 @@ record Identity(int format, String cluster, String region, String replica, int l
   static Identity of(String cluster, ReplicaId self, Topology topology) {
     String region = topology.regionOf(self).name();
     int format = formatOf(FeatureLevel.BASE);
-    return new Identity(format, cluster, region, self.name(), topology.lanesPerHome());
+    return new Identity(format, cluster, region, self.name(), topology.laneCounts());
   }
 
   /** Format 1 is from before feature levels, and becomes the first level's as it is opened. */
@@ -42,32 +48,34 @@ record Identity(int format, String cluster, String region, String replica, int l
   }
 
   /**
-   * Refuses a folder that is another's, and otherwise brings both copies up to date. Returns the
-   * format that it was in, which never falls.
+   * Refuses a folder that is another's, and otherwise brings both copies up to date. Returns what
+   * they now say, but in the format that the folder was in, which never falls.
    */
-  int claim(Volume volume) throws IOException {
+  Identity claim(Volume volume, Topology topology) throws IOException {
     Optional<Identity> a = read(volume, FILES.getFirst());
     Optional<Identity> b = read(volume, FILES.getLast());
     Optional<Identity> stored = a.or(() -> b);
     // Until logs exist, a copy that can be read may be one whose sync failed.
     boolean holdsLogs = !FILES.containsAll(volume.list());
+    var counts = lanes;
     if (stored.isPresent()) {
       checkSameAs(stored.get());
+      if (holdsLogs) counts = reconciled(stored.get().lanes, volume.list(), topology);
     } else if (holdsLogs) {
       throw refusal("it holds logs, but its identity files are missing or damaged");
     }
     int found = stored.orElse(this).format;
     // A crash may have left only one copy raised, and either is enough to stop an older release.
     if (b.isPresent() && b.get().format > format) found = Math.max(found, b.get().format);
-    var current = inFormat(Math.max(format, found));
-    if (holdsLogs && a.equals(b) && a.equals(Optional.of(current))) return found;
+    var current = new Identity(Math.max(format, found), cluster, region, replica, counts);
+    if (holdsLogs && a.equals(b) && a.equals(Optional.of(current))) return current.inFormat(found);
     try {
       current.store(volume);
     } catch (IOException failure) {
       if (!holdsLogs) throw failure;
       DiskHealth.LOG.log(System.Logger.Level.WARNING, "Cannot update the identity: {0}", failure);
     }
-    return found;
+    return current.inFormat(found);
   }
 
   /** A copy that can be read goes last, so that a whole one exists at every moment. */
@@ -98,9 +106,24 @@ record Identity(int format, String cluster, String region, String replica, int l
     if (!stored.cluster.isEmpty() && !stored.cluster.equals(cluster)) {
       throw refusal("it belongs to cluster \"%s\", not \"%s\"".formatted(stored.cluster, cluster));
     }
-    if (stored.lanes != lanes) {
-      throw refusal("it has %d lanes a home, not %d".formatted(stored.lanes, lanes));
+  }
+
+  /** Its own home's entries may all be in the write-ahead log, so that home always counts. */
+  private LaneCounts reconciled(LaneCounts stored, Collection<String> files, Topology topology)
+      throws IOException {
+    var exceptions = new HashMap<>(lanes.exceptions());
+    var held = files.stream().flatMap(it -> SegmentName.parse(it).stream()).map(SegmentName::home);
+    for (var home : Stream.concat(Stream.of(new Region(region)), held).distinct().toList()) {
+      if (stored.of(home) == lanes.of(home)) continue;
+      // A removed home's logs stay for a while, in case that was a mistake.
+      exceptions.put(home, stored.of(home));
+      if (!topology.has(home)) continue;
+      throw new IOException(
+          ("its `lanes` for %s is %d, and the config file's is %d. A home's count cannot change, so"
+                  + " set it to %2$d. If %1$s has never formed, an empty folder will do instead")
+              .formatted(home, stored.of(home), lanes.of(home)));
     }
+    return new LaneCounts(lanes.usual(), exceptions);
   }
 
   private static IOException refusal(String reason) {
@@ -108,9 +131,13 @@ record Identity(int format, String cluster, String region, String replica, int l
   }
 
   ByteBuffer encode() {
-    String names = String.join("\n", cluster, region, replica);
-    byte[] text = names.getBytes(UTF_8);
-    return Envelope.wrap(8 + text.length, out -> out.putInt(format).putInt(lanes).put(text));
+    var counts =
+        lanes.exceptions().entrySet().stream().map(it -> it.getKey() + "=" + it.getValue());
+    var lines = Stream.concat(Stream.of(cluster, region, replica), counts.sorted()).toList();
+    byte[] text = String.join("\n", lines).getBytes(UTF_8);
+    // Releases before 0.6.0 would miss the exceptions. They refuse a negative count.
+    int count = lanes.exceptions().isEmpty() ? lanes.usual() : -lanes.usual();
+    return Envelope.wrap(8 + text.length, out -> out.putInt(format).putInt(count).put(text));
   }
 
   private static Optional<Identity> read(Volume volume, String file) throws IOException {
@@ -122,9 +149,15 @@ record Identity(int format, String cluster, String region, String replica, int l
           "it has format %d, and this version reads up to format %d. Run a newer Lantern"
               .formatted(format, FORMAT));
     }
-    int lanes = body.get().getInt();
+    int count = body.get().getInt();
     // Releases before 0.6.0 list the other replicas after these three names.
     List<String> names = UTF_8.decode(body.get()).toString().lines().toList();
+    var exceptions =
+        names.stream()
+            .map(line -> line.split("=", 2))
+            .filter(parts -> parts.length == 2)
+            .collect(toMap(parts -> new Region(parts[0]), parts -> Integer.valueOf(parts[1])));
+    var lanes = new LaneCounts(Math.abs(count), exceptions);
     return Optional.of(new Identity(format, names.get(0), names.get(1), names.get(2), lanes));
   }
 }

@@ -2,10 +2,12 @@ package lantern.storage.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
 
 /**
  * Names a segment's files, as in {@code lisbon.3.1.4097.log}.
@@ -26,6 +28,10 @@ record SegmentName(String lane, long generation, long firstPosition) {
     return Optional.of(
         new SegmentName(
             parts.group(1), Long.parseLong(parts.group(2)), Long.parseLong(parts.group(3))));
+  }
+
+  Region home() {
+    return new Region(URLDecoder.decode(lane.replaceFirst("\\.[0-9]+$", ""), UTF_8));
   }
 
   String logFile() {

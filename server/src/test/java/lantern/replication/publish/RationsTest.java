@@ -13,7 +13,7 @@ class RationsTest {
   @Test
   void aBackfillLeavesRoomForOtherProjectsKeys() {
     long[] used = {0};
-    var keys = new Rations(() -> new Usage("keys", used[0], 90_000), 0);
+    var keys = new Rations(() -> new Usage("keys", used[0], 90_000), 8, 0);
     // Seven other lanes take as much of it.
     for (keys.update(0); keys.admits(FLOOD); keys.update(0)) {
       keys.charge(FLOOD, 1);

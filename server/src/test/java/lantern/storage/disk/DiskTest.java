@@ -14,11 +14,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -26,6 +28,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.log.Entry;
 import lantern.base.log.HardState;
 import lantern.base.log.LaneLog;
+import lantern.base.topic.Epoch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -143,9 +146,35 @@ class DiskTest {
   }
 
   @Test
+  void refusesAnotherCountOfLanesOnlyForHomesThatItHolds() throws Exception {
+    var sydney = StoreRig.REMOTE.home();
+    open().close();
+    assertRefused(
+        "`lanes` for lisbon is 2, and the config file's is 4", "", SELF, with(StoreRig.HOME, 4));
+
+    try (Disk disk = Disks.open(folder, "", SELF, with(sydney, 1), wakes::release)) {
+      disk.log(StoreRig.REMOTE)
+          .append(
+              Entry.NONE.next(
+                  Entry.Kind.BATCH, new Entry.Stamp(new Epoch(1), 1, 0, 0, 0, 0), 0, new byte[1]));
+      disk.log(StoreRig.REMOTE).commit(1);
+      disk.flush();
+    }
+
+    assertRefused("`lanes` for sydney is 1, and the config file's is 2", "", SELF, TOPOLOGY);
+    Disks.open(folder, "", SELF, with(sydney, 1), () -> {}).close();
+  }
+
+  private static Topology with(Region home, int lanes) {
+    var replicas = new LinkedHashMap<Region, List<ReplicaId>>();
+    TOPOLOGY.regions().forEach(region -> replicas.put(region, TOPOLOGY.replicas(region)));
+    return new Topology(replicas, new LaneCounts(2, Map.of(home, lanes)), TOPOLOGY.layout());
+  }
+
+  @Test
   void refusesANewerFormat() throws IOException {
     open().close();
-    var newer = new Identity(Identity.FORMAT + 1, "", "lisbon", "lisbon-1", 2);
+    var newer = new Identity(Identity.FORMAT + 1, "", "lisbon", "lisbon-1", LaneCounts.each(2));
     Files.write(identityFile(1), newer.encode().array());
     assertRefused("Run a newer Lantern", "", SELF, TOPOLOGY);
   }

@@ -1,0 +1,20 @@
+package lantern.sim;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.util.SplittableRandom;
+import lantern.base.cluster.LaneCounts;
+import lantern.base.cluster.Region;
+
+/** Homes with different counts of lanes, as in a cluster that has gained regions. */
+final class UnevenLanes {
+  private UnevenLanes() {}
+
+  /** The first home has the count in the settings, and each other 1, 2 or 4. */
+  static LaneCounts draw(Settings settings, long seed) {
+    var random = new SplittableRandom(~seed);
+    var later = Settings.REGIONS.subList(1, settings.replicas().size()).stream();
+    return new LaneCounts(
+        settings.lanesPerHome(), later.collect(toMap(Region::new, _ -> 1 << random.nextInt(3))));
+  }
+}
