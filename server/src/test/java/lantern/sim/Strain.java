@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
 import java.util.logging.Level;
+import java.util.stream.DoubleStream;
 
 /** Times the first 5 s of a link fault, with three replicas a region and a busy home in Lisbon. */
 public enum Strain {
@@ -20,7 +21,7 @@ public enum Strain {
 
   private static final int LANES = Integer.getInteger("lanes", 8);
   private static final long MBIT = 125_000;
-  private static final double[] EVEN = {1, 1, 1, 1, 1, 1, 1, 1};
+  private static final double[] EVEN = DoubleStream.generate(() -> 1).limit(LANES).toArray();
 
   private final int regions;
   private final double feed;
