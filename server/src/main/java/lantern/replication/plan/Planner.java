@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.replication.plan.RoutePlan.Bottleneck;
@@ -38,7 +39,7 @@ final class Planner {
   private static final int SEARCH_BUDGET = 5000;
 
   private final List<Region> regions;
-  private final int lanesPerHome;
+  private final LaneCounts laneCounts;
   private final List<Outbound> outbound = new ArrayList<>();
   private final List<LaneTree> trees = new ArrayList<>();
   private long hopefulAtNanos;
@@ -46,7 +47,7 @@ final class Planner {
 
   Planner(Topology topology, RoutePlan last, long nowNanos) {
     this.regions = topology.regions();
-    this.lanesPerHome = topology.lanesPerHome();
+    this.laneCounts = topology.laneCounts();
     this.hopefulAtNanos = nowNanos;
     regions.forEach(_ -> outbound.add(new Outbound(regions.size(), nowNanos)));
     topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, regions, outbound, nowNanos)));
@@ -66,8 +67,11 @@ final class Planner {
     for (int from = 0; from < regions.size(); from++) readLinks(from, surveys, nowNanos);
     trees.forEach(tree -> tree.read(surveys, nowNanos));
     var demands = trees.stream().map(LaneTree::demand).toList();
-    for (int first = 0; first < trees.size(); first += lanesPerHome) {
-      LaneDemand.followBurst(demands.subList(first, first + lanesPerHome));
+    int first = 0;
+    for (var home : regions) {
+      int end = first + laneCounts.of(home);
+      LaneDemand.followBurst(demands.subList(first, end));
+      first = end;
     }
 
     var lanes = lanes(LaneDemand.meanUrgency(demands), nowNanos);
@@ -115,7 +119,8 @@ final class Planner {
 
   /** Among many regions the lanes take turns, so that a round stays short. */
   private List<TreeSearch.Lane> lanes(double meanUrgency, long nowNanos) {
-    int turns = Math.max(lanesPerHome, (int) (SEARCH_BUDGET / Math.pow(regions.size(), 3)));
+    int turns =
+        Math.max(laneCounts.most(regions), (int) (SEARCH_BUDGET / Math.pow(regions.size(), 3)));
     boolean isHopeless = nowNanos - hopefulAtNanos > HOPE_NANOS;
     var lanes = new ArrayList<TreeSearch.Lane>();
     for (int i = 0; i < trees.size(); i++) {
