@@ -112,7 +112,7 @@ public final class Topic {
   }
 
   public LaneId lane(Topology topology) {
-    return new LaneId(home, (int) ((digestLow >>> 32) % topology.lanesPerHome()));
+    return new LaneId(home, (int) ((digestLow >>> 32) % topology.laneCounts().of(home)));
   }
 
   public long digestHigh() {
