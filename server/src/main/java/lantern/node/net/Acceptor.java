@@ -140,7 +140,8 @@ final class Acceptor {
     var releases = channels.releases;
     channels.attach(channel, connection, framesOf.apply(connection));
     connection.connected(channel);
-    var answer = greeting.answer(releases.own(greeting.purpose()), self, channels.cluster);
+    var answer =
+        greeting.answer(releases.own(greeting.purpose()), self, channels.cluster, channels.homes());
     connection.send(releases.explained(answer, greeting).encode(), new byte[0]);
     connection.flush();
     return connection;

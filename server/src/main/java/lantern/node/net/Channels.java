@@ -17,6 +17,7 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import lantern.base.access.PeerTls;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 
@@ -34,10 +35,12 @@ final class Channels {
   final RecentRefusals<NetworkReport.Stranger> strangers =
       new RecentRefusals<>(NetworkReport.Stranger::advice);
   final Releases releases = new Releases();
+  private final Topology topology;
   private final List<Connection> unflushed = new ArrayList<>();
   private long complainAtNanos = System.nanoTime();
 
-  Channels(Optional<PeerTls> tls, String cluster) {
+  Channels(Optional<PeerTls> tls, String cluster, Topology topology) {
+    this.topology = topology;
     this.cluster = cluster;
     this.tls = tls;
   }
@@ -62,10 +65,23 @@ final class Channels {
   boolean isOfCluster(Greeting greeting, String address) {
     // The oldest peer formats give no name.
     boolean isAncient = greeting.levels().equals(Greeting.Range.NONE);
-    if (isAncient || greeting.cluster().equals(cluster)) return releases.fits(greeting, address);
+    if (isAncient || greeting.cluster().equals(cluster)) {
+      return releases.fits(greeting, address) && agreesOnLanes(greeting, address);
+    }
     strangers.refused(
         new NetworkReport.Stranger(greeting.from() + " at " + address, greeting.cluster()));
     return false;
+  }
+
+  /** A roll call must reach a machine whose config file is wrong. */
+  private boolean agreesOnLanes(Greeting greeting, String address) {
+    var conflict = greeting.homes().conflictWith(topology).filter(_ -> !greeting.isRollCall());
+    conflict.ifPresent(why -> releases.refuse(greeting, address, why));
+    return conflict.isEmpty();
+  }
+
+  HomeSizes homes() {
+    return HomeSizes.of(topology);
   }
 
   static SSLSession tlsSession(Channel channel) {

@@ -71,7 +71,12 @@ final class Dialler {
     long purpose = Greeting.purposeOf(Optional.ofNullable(service));
     var greeting =
         new Greeting(
-            channels.releases.own(purpose), self, connection.peer(), channels.cluster, purpose);
+            channels.releases.own(purpose),
+            self,
+            connection.peer(),
+            channels.cluster,
+            purpose,
+            channels.homes());
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(
         ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));

@@ -14,7 +14,12 @@ import lantern.base.peer.WireWriter;
  * @param cluster the sender's {@code cluster} setting. Before 0.6.0 it could be empty.
  * @param purpose {@link #DATAGRAMS}, or one more than the place of a {@link Service}
  */
-record Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose) {
+record Greeting(
+    Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose, HomeSizes homes) {
+  Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose) {
+    this(levels, from, to, cluster, purpose, HomeSizes.UNSTATED);
+  }
+
   /**
    * The feature levels that a process can work at. The floor is sent as the peer format, so that
    * even a release that knows of no levels refuses a caller that it is too old for.
@@ -72,8 +77,8 @@ record Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long
     return purpose == purposeOf(Optional.of(Service.ROLL_CALL));
   }
 
-  Greeting answer(Range own, ReplicaId self, String ownCluster) {
-    return new Greeting(own, self, from, ownCluster, purpose);
+  Greeting answer(Range own, ReplicaId self, String ownCluster, HomeSizes ownHomes) {
+    return new Greeting(own, self, from, ownCluster, purpose, ownHomes);
   }
 
   byte[] encode() {
@@ -81,7 +86,7 @@ record Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long
     out.text(from.name()).text(to.name()).text(cluster).number(purpose);
     // Four retired fields, which 0.5.0 reads: a number, two texts and a list.
     out.int64(0).text("").text("").packed(List.<Integer>of(), out::int32);
-    return out.number(levels.newest).toBytes();
+    return homes.write(out.number(levels.newest)).toBytes();
   }
 
   static Greeting decode(byte[] frame) {
@@ -100,7 +105,8 @@ record Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long
     in.text();
     in.packed(in::int32);
     var levels = new Range(floor, in.hasMore() ? in.count() : floor);
-    return new Greeting(levels, from, to, cluster, purpose);
+    var homes = in.hasMore() ? HomeSizes.read(in) : HomeSizes.UNSTATED;
+    return new Greeting(levels, from, to, cluster, purpose, homes);
   }
 
   /** A name ends up in logs and on operators' terminals. */

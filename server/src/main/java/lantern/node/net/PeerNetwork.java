@@ -55,7 +55,7 @@ public final class PeerNetwork implements Network, Datagrams {
     this.inbox = inbox;
     this.topology = config.topology();
     this.book = book;
-    this.channels = new Channels(tls, config.cluster());
+    this.channels = new Channels(tls, config.cluster(), topology);
     this.addresses =
         new Addresses(config.replicas(), InetAddress::getByName, book, System::nanoTime);
     this.dialler = new Dialler(loop, addresses, self, channels);

@@ -30,8 +30,12 @@ final class Releases {
             ? "which needs feature level %d. This process is too old for that; upgrade it"
                 .formatted(theirs.floor())
             : "which is too old: " + wayUp(theirs);
-    refusals.refused("refuses %s at %s, %s".formatted(greeting.from(), address, why));
+    refuse(greeting, address, why);
     return false;
+  }
+
+  void refuse(Greeting greeting, String address, String why) {
+    refusals.refused("refuses %s at %s, %s".formatted(greeting.from(), address, why));
   }
 
   /**
