@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * name it.
  */
 public final class Topology {
-  /** Part of the disk and peer formats: it decides which lane holds a topic. */
+  /** The most, and what a home has unless the config file gives it fewer. */
   public static final int LANES_PER_HOME = 8;
 
   /** A plan for every lane in every region must fit one message. */
@@ -60,7 +60,7 @@ public final class Topology {
   }
 
   private final List<LongConsumer> followers = new ArrayList<>();
-  private final int lanesPerHome;
+  private final LaneCounts laneCounts;
   private final Layout layout;
   private volatile Listing listing;
   private int version;
@@ -71,8 +71,13 @@ public final class Topology {
   }
 
   public Topology(SequencedMap<Region, List<ReplicaId>> replicas, int lanesPerHome, Layout layout) {
+    this(replicas, LaneCounts.each(lanesPerHome), layout);
+  }
+
+  public Topology(
+      SequencedMap<Region, List<ReplicaId>> replicas, LaneCounts laneCounts, Layout layout) {
     this.layout = layout;
-    this.lanesPerHome = lanesPerHome;
+    this.laneCounts = laneCounts;
     this.listing = list(replicas, Listing.EMPTY);
   }
 
@@ -87,7 +92,8 @@ public final class Topology {
           replicas.put(region, List.copyOf(ids));
           ids.forEach(id -> regionOf.put(id, region));
           all.addAll(ids);
-          lanes.addAll(lanesByHome.computeIfAbsent(region, _ -> newLanes(region, lanesPerHome)));
+          lanes.addAll(
+              lanesByHome.computeIfAbsent(region, _ -> newLanes(region, laneCounts.of(region))));
         });
     var regions = List.copyOf(listed.keySet());
     regionsView.addAllAbsent(regions);
@@ -98,7 +104,7 @@ public final class Topology {
 
   /** One that lists the same, and changes by itself. */
   public Topology copy() {
-    return new Topology(byRegion(), lanesPerHome, layout);
+    return new Topology(byRegion(), laneCounts, layout);
   }
 
   /** A new map on each call. */
@@ -168,14 +174,19 @@ public final class Topology {
     return replicas(regionOf(id)).stream().filter(other -> !other.equals(id)).toList();
   }
 
+  public LaneCounts laneCounts() {
+    return laneCounts;
+  }
+
+  /** Of the home that has most. */
   public int lanesPerHome() {
-    return lanesPerHome;
+    return laneCounts.most(regions());
   }
 
   public List<LaneId> lanes(Region home) {
     return listing.lanesByHome.get(home) instanceof List<LaneId> known
         ? known
-        : newLanes(home, lanesPerHome);
+        : newLanes(home, laneCounts.of(home));
   }
 
   public List<LaneId> lanes() {
@@ -241,7 +252,8 @@ public final class Topology {
   private List<ReplicaId> deal(List<ReplicaId> among, int slot) {
     var order = new ArrayList<>(among);
     Collections.rotate(order, -slot);
-    Collections.rotate(order.subList(1, order.size()), -(slot / order.size()) - lanesPerHome + 1);
+    Collections.rotate(
+        order.subList(1, order.size()), -(slot / order.size()) - laneCounts.usual() + 1);
     return order;
   }
 
@@ -251,6 +263,6 @@ public final class Topology {
   }
 
   private int slot(LaneId lane) {
-    return regions().indexOf(lane.home()) * lanesPerHome + lane.number();
+    return regions().indexOf(lane.home()) * laneCounts.usual() + lane.number();
   }
 }

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -35,6 +36,7 @@ public record Config(
     List<String> allowedOrigins,
     List<String> allowedHosts,
     List<Replica> replicas,
+    LaneCounts lanes,
     Layout layout) {
 
   /** The addresses are unresolved, so that a name is looked up again on each reconnect. */
@@ -95,7 +97,7 @@ public record Config(
       regions.computeIfAbsent(
           replica.region(), region -> in(region).stream().map(Replica::id).toList());
     }
-    return new Topology(regions, Topology.LANES_PER_HOME, layout);
+    return new Topology(regions, lanes, layout.forLanes(lanes.most(regions.keySet())));
   }
 
   /** For the training run, whose few replicas must do what those of a large region do. */
@@ -111,6 +113,7 @@ public record Config(
         allowedOrigins,
         allowedHosts,
         replicas,
+        lanes,
         other);
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -38,6 +39,7 @@ final class ConfigReader {
         "peer_tls",
         "allowed_origins",
         "allowed_hosts",
+        "lanes",
         "regions");
     return new Config(
         cluster(top),
@@ -50,7 +52,22 @@ final class ConfigReader {
         list(top, "allowed_origins", Notation::origin),
         list(top, "allowed_hosts", Notation::hostName),
         replicas(top.get("regions")),
+        top.find("lanes").map(it -> lanes(it, top.get("regions"))).orElse(LaneCounts.UNSTATED),
         Layout.DEFAULT);
+  }
+
+  private static LaneCounts lanes(Setting lanes, Setting regions) {
+    if (!lanes.isMap()) return LaneCounts.each(laneCount(lanes));
+    lanes.allowOnly(regions.entries().keySet().toArray(String[]::new));
+    var byHome = new HashMap<Region, Integer>();
+    lanes.entries().forEach((home, count) -> byHome.put(new Region(home), laneCount(count)));
+    byHome.values().removeIf(count -> count == Topology.LANES_PER_HOME);
+    return new LaneCounts(Topology.LANES_PER_HOME, Map.copyOf(byHome));
+  }
+
+  private static int laneCount(Setting count) {
+    if (!count.text().matches("[1248]")) throw count.mistake("expected 1, 2, 4 or 8");
+    return Integer.parseInt(count.text());
   }
 
   private static String cluster(Setting top) {

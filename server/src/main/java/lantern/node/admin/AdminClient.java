@@ -96,7 +96,9 @@ public final class AdminClient implements AutoCloseable {
         .thenApply(
             _ ->
                 new RegionView(
-                    region.name(), answers.stream().map(CompletableFuture::join).toList()));
+                    region.name(),
+                    config.lanes().of(region),
+                    answers.stream().map(CompletableFuture::join).toList()));
   }
 
   private CompletableFuture<Answer> ask(Config.Replica replica, Optional<String> token) {

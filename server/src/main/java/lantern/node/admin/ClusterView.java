@@ -23,10 +23,15 @@ public record ClusterView(
       String region,
       List<Answer> replicas,
       List<GatewayView> gateways,
-      List<Integer> wholeKeepers) {
-    public RegionView(String region, List<Answer> replicas) {
+      List<Integer> wholeKeepers,
+      int lanes) {
+    public RegionView(String region, int lanes, List<Answer> replicas) {
       this(
-          region, replicas, GatewayView.of(statesOf(replicas)), wholeKeepersOf(statesOf(replicas)));
+          region,
+          replicas,
+          GatewayView.of(statesOf(replicas)),
+          wholeKeepersOf(statesOf(replicas)),
+          lanes);
     }
 
     /** Of the replicas that answered. */

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lantern.base.cluster.Region;
-import lantern.base.cluster.Topology;
 import lantern.node.admin.ReplicaState.Lane;
 import lantern.node.replica.Controls.Change;
 
@@ -20,9 +19,9 @@ public final class Rollout {
   /**
    * @param refusals the reasons given in the last round
    */
-  public record Result(long lanesDone, List<String> refusals) {
+  public record Result(long lanesDone, int lanes, List<String> refusals) {
     public boolean isDone() {
-      return lanesDone == Topology.LANES_PER_HOME;
+      return lanesDone == lanes;
     }
   }
 
@@ -40,8 +39,8 @@ public final class Rollout {
     for (int refusedRounds = 0; ; ) {
       List<String> refusals = client.offer(region, change, token.get());
       Thread.sleep(ROUND_GAP);
-      var result =
-          new Result(lanesDone(client.view(region, token.get()).states(), change), refusals);
+      var view = client.view(region, token.get());
+      var result = new Result(lanesDone(view.states(), change), view.lanes(), refusals);
       refusedRounds = refusals.isEmpty() ? 0 : refusedRounds + 1;
       boolean outOfTime = System.nanoTime() - deadlineNanos > 0;
       if (result.isDone() || outOfTime || refusedRounds == REFUSED_MAX_ROUNDS) return result;

@@ -3,7 +3,6 @@ package lantern.node.cli;
 import java.time.Duration;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
-import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.node.admin.AdminClient;
 import lantern.node.admin.Rollout;
@@ -40,7 +39,7 @@ final class ChangeOptions {
     result.refusals().forEach(why -> System.err.println("refused: " + Terminal.oneLine(why)));
     System.err.printf(
         "lantern: done in %d of %s's %d lanes. See `lantern status`; it is safe to run this again.%n",
-        result.lanesDone(), region, Topology.LANES_PER_HOME);
+        result.lanesDone(), region, result.lanes());
     return 1;
   }
 

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import lantern.base.cluster.Topology;
 import lantern.node.admin.BottleneckView;
 import lantern.node.admin.ClusterView;
 import lantern.node.admin.ClusterView.Problem;
@@ -60,7 +59,7 @@ final class StatusScreen {
     return List.of(
         region.region(),
         ready + "/" + region.replicas().size(),
-        led + "/" + Topology.LANES_PER_HOME,
+        led + "/" + region.lanes(),
         gateways(region),
         String.format(Locale.ROOT, "%,d", sum(states, StatusScreen::connections)),
         free.isEmpty() ? "-" : String.format(Locale.ROOT, "%.1f GB", free.getAsLong() / 1e9),

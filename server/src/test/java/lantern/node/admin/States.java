@@ -3,6 +3,7 @@ package lantern.node.admin;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import lantern.base.cluster.Topology;
 import lantern.base.meter.Refusals;
 import lantern.base.meter.Usage;
 import lantern.node.admin.ClusterView.Answer;
@@ -85,6 +86,7 @@ public final class States {
   public RegionView view(int down) {
     return new RegionView(
         region,
+        Topology.LANES_PER_HOME,
         IntStream.rangeClosed(1, size)
             .mapToObj(
                 n ->
