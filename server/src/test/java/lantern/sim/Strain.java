@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
 import java.util.logging.Level;
+import java.util.stream.DoubleStream;
 
 /** Times the first 5 s of a link fault, with three replicas a region and a busy home in Lisbon. */
 public enum Strain {
@@ -18,8 +19,9 @@ public enum Strain {
   EGRESS(5, 24),
   EGRESS_BURST(5, 6);
 
+  private static final int LANES = Integer.getInteger("lanes", 8);
   private static final long MBIT = 125_000;
-  private static final double[] EVEN = {1, 1, 1, 1, 1, 1, 1, 1};
+  private static final double[] EVEN = DoubleStream.generate(() -> 1).limit(LANES).toArray();
 
   private final int regions;
   private final double feed;
@@ -44,8 +46,8 @@ public enum Strain {
     Seeds.PRODUCT_LOG.setLevel(Level.OFF);
     var feeds =
         regions == 5
-            ? Feeds.justStarted(settings.withLanes(8), seed)
-            : Feeds.justStarted(settings.withLanes(8), seed, LISBON, VIRGINIA, SYDNEY);
+            ? Feeds.justStarted(settings.withLanes(LANES), seed)
+            : Feeds.justStarted(settings.withLanes(LANES), seed, LISBON, VIRGINIA, SYDNEY);
     try (var world = feeds.world) {
       Seeds.showProductLog(world);
       var egress = SharedCap.capEgress(world, world.in(0), Long.MAX_VALUE);
