@@ -27,6 +27,8 @@ export type TopicState = 'connecting' | 'catching_up' | HomeState | 'closed';
 export interface SubscribeOptions<T = unknown> {
   /** Start after this cursor; `"0"` is the beginning. By default, start with the next event. */
   cursor?: string;
+  /** With no cursor, start up to this many unexpired events back. At most 1,000. */
+  last?: number;
   /** Each event, once and in order. */
   onEvent(event: LanternEvent<T>): void;
   /** Events were missed for good, so reload. Those after the reset follow as usual. */
@@ -64,6 +66,11 @@ export class Subscriber {
     return Number(/^(?:\w+-(?=[1-9]|0$)|(?=0$))(\d+)$/.exec(`${this.cursor}`)?.[1]);
   }
 
+  /** How many events back it has yet to be placed. */
+  get wantsLast(): number {
+    return this.cursor === undefined ? (this.options.last ?? 0) : 0;
+  }
+
   /** Whether a stream that is at this place will pass the cursor. */
   isAhead(epoch: string, seq: number): boolean {
     return this.seq >= seq && this.cursor === `${epoch}-${this.seq}`;
@@ -76,7 +83,11 @@ export class Subscriber {
   }
 }
 
-export function eventOf(cursor: string, frame: EventFrame, text: string): LanternEvent {
+export function eventOf(
+  cursor: string,
+  frame: Omit<EventFrame, 'type'>,
+  text: string,
+): LanternEvent {
   const { topic, seq, data } = frame;
   const isLast = Object.keys(frame).join() === 'type,topic,seq,data';
   return { topic, seq, cursor, data, json: memberText(text, 'data', isLast) ?? 'null' };

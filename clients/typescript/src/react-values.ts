@@ -1,0 +1,120 @@
+import type { LanternError } from './error.ts';
+import type { NoValueReason } from './frames.ts';
+import type { Lantern } from './lantern.ts';
+import { signedOut, useLatest, useOwned } from './react-owned.ts';
+import type { LanternEvent, Reset, TopicState } from './subscription.ts';
+import type { WatchOptions } from './watch.ts';
+
+interface View {
+  readonly status: TopicState;
+  /** Why the topic is refused. */
+  readonly error?: LanternError;
+}
+
+export interface ValueView<T> extends View {
+  /** Undefined until the first, while it is `missing`, and once the topic is refused or closed. */
+  readonly value?: T;
+  /** Why Lantern has no value, in which case your backend must give it. */
+  readonly missing?: NoValueReason;
+}
+
+export interface EventsOptions<T> {
+  /** How many events `events` holds, up to 1,000. It starts that far back. */
+  last?: number;
+  /** Each event, once and in order. It needs `onReset` beside it. */
+  onEvent?(event: LanternEvent<T>): void;
+  /** Events were missed for good. */
+  onReset?(reset: Reset): void;
+}
+
+export interface EventsView<T> extends View {
+  /** The newest events, oldest first, with no gap. A reset empties it. */
+  readonly events: readonly LanternEvent<T>[];
+}
+
+const NO_EVENTS = { events: [] };
+
+/** A topic's newest event, for a widget. */
+export function useValue<T = unknown>(
+  lantern: Lantern | undefined,
+  topic: string,
+  { everyMs }: Pick<WatchOptions, 'everyMs'> = {},
+): ValueView<T> {
+  return useView<Omit<ValueView<T>, keyof View>>(
+    lantern,
+    [topic, everyMs],
+    {},
+    (client, show, callbacks) =>
+      client.watch<T>(topic, {
+        ...callbacks,
+        everyMs,
+        onValue: ({ data }) => show({ value: data }),
+        onNoValue: ({ reason }) => show({ missing: reason }),
+      }),
+  );
+}
+
+/** A topic's events while it is mounted, for a chart or a list that needs no snapshot. */
+export function useSubscription<T = unknown>(
+  lantern: Lantern | undefined,
+  topic: string,
+  options: EventsOptions<T>,
+): EventsView<T> {
+  if (options.onEvent && !options.onReset) {
+    throw new TypeError('useSubscription needs onReset beside onEvent, to hear of missed events');
+  }
+  const latest = useLatest(options);
+  const { last } = options;
+  return useView<Omit<EventsView<T>, keyof View>>(
+    lantern,
+    [topic, last],
+    NO_EVENTS,
+    (client, show, callbacks) => {
+      let events: LanternEvent<T>[] = [];
+      return client.subscribe<T>(topic, {
+        ...callbacks,
+        last,
+        onEvent(event) {
+          if (last) {
+            events = [...events, event].slice(-last);
+            show({ events });
+          }
+          latest.current.onEvent?.(event);
+        },
+        onReset(reset) {
+          events = [];
+          show({ events });
+          latest.current.onReset?.(reset);
+        },
+      });
+    },
+  );
+}
+
+/** Content with its status. A refusal or a closed client empties it. */
+function useView<Content extends object>(
+  lantern: Lantern | undefined,
+  owner: unknown[],
+  empty: Content,
+  open: (
+    lantern: Lantern,
+    show: (content: Content) => void,
+    callbacks: Pick<WatchOptions, 'onState' | 'onError'>,
+  ) => { close(): void },
+): Content & View {
+  const opening: Content & View = { ...empty, status: 'connecting', ...signedOut(lantern) };
+  return useOwned([lantern, ...owner], opening, (show) => {
+    if (!lantern || lantern.state === 'closed') return;
+    let content = empty;
+    let view: View = { status: 'connecting' };
+    const change = (next: Content, part: Partial<View>) => {
+      content = next;
+      view = { ...view, ...part, ...signedOut(lantern) };
+      show({ ...content, ...view });
+    };
+    return open(lantern, (next) => change(next, { error: undefined }), {
+      onState: (status) => change(status === 'closed' ? empty : content, { status }),
+      onError: (error) => change(empty, { error }),
+    });
+  });
+}

@@ -1,0 +1,176 @@
+import { reconnectMs } from './backoff.ts';
+import { type Host, PASSING_ERRORS, stateOf } from './channel.ts';
+import { LanternError, notify } from './error.ts';
+import type { ErrorFrame, NoValueReason, WatchFrame } from './frames.ts';
+import { eventOf, type LanternEvent, type Position, type TopicState } from './subscription.ts';
+
+export const PACES = [0, 250, 1000, 5000] as const;
+
+export interface NoValue extends Position {
+  readonly reason: NoValueReason;
+}
+
+export interface WatchOptions<T = unknown> {
+  /** The least time between values. A topic's watches share the quickest of their paces. */
+  everyMs?: (typeof PACES)[number];
+  /** The newest event. It replaces the last one, and events between the two may be skipped. */
+  onValue(value: LanternEvent<T>): void;
+  /** Lantern has no current value, so stop showing the last one, and ask your backend. */
+  onNoValue(none: NoValue): void;
+  /** The last value is current only while this is `live`. It starts as `connecting`. */
+  onState?(state: TopicState): void;
+  /** The watch was refused. If it is `forbidden`, the next token tries again. */
+  onError?(error: LanternError): void;
+}
+
+/** One call of `watch`, and what it has been told. */
+export interface Watcher {
+  readonly options: WatchOptions;
+  state: TopicState;
+  told?: LanternEvent | NoValue;
+  cursor?: string;
+}
+
+/** One topic's watchers, over the one watch that a connection can have of it. */
+export class Watch {
+  readonly #topic: string;
+  readonly #watchers = new Set<Watcher>();
+  #host: Host;
+  #phase: 'idle' | 'asked' | 'backing_off' | 'forbidden' = 'idle';
+  #everyMs = 0;
+  /** It outlives sockets, so that a replica that is behind sends nothing older. */
+  #latest: LanternEvent | NoValue | undefined;
+  /** What the replica had as it answered. */
+  #answer: { epoch: string; head: number } | undefined;
+  #isCaughtUp = false;
+  #retryTimer: ReturnType<typeof setTimeout> | undefined;
+  #failures = 0;
+
+  constructor(topic: string, host: Host) {
+    this.#topic = topic;
+    this.#host = host;
+  }
+
+  add(watcher: Watcher): void {
+    this.#watchers.add(watcher);
+    const isQuicker = this.#phase === 'asked' && this.#quickestMs() < this.#everyMs;
+    if (isQuicker || this.#phase === 'forbidden') this.#leave();
+    if (this.#phase === 'idle') this.#ask();
+    // No callback may come before `watch` has returned.
+    queueMicrotask(() => this.settle());
+  }
+
+  remove(watcher: Watcher): void {
+    if (!this.#watchers.delete(watcher) || this.#watchers.size > 0) return;
+    this.#leave();
+    this.#host.forget(this.#topic);
+  }
+
+  /** Frees the topic on this connection, and goes on over another. */
+  moveTo(host: Host): void {
+    this.#leave();
+    this.#host.forget(this.#topic);
+    this.#host = host;
+    this.#ask();
+    queueMicrotask(() => this.settle());
+  }
+
+  /** The connection is new, lost or closed, so the replica knows nothing of this topic. */
+  restart(): void {
+    this.#stop();
+    this.#ask();
+  }
+
+  /** There is a new token. */
+  retry(): void {
+    if (this.#phase === 'forbidden') this.restart();
+  }
+
+  receive(frame: WatchFrame | ErrorFrame, text: string): void {
+    if (frame.type === 'error') {
+      this.#refused(new LanternError(frame.error, `${this.#topic}: ${frame.message}`));
+      return;
+    }
+    if (frame.type === 'watching') {
+      this.#answer = frame;
+      this.#failures = 0;
+    } else {
+      const { topic, epoch, seq } = frame;
+      const cursor = `${epoch}-${seq}`;
+      this.#latest =
+        frame.type === 'value'
+          ? eventOf(cursor, frame, text)
+          : { topic, seq, cursor, reason: frame.reason };
+      if (epoch !== this.#answer?.epoch) this.#answer = { epoch, head: seq };
+    }
+    const { seq = -1, cursor } = this.#latest ?? {};
+    this.#isCaughtUp = seq >= this.#answer.head && cursor === `${this.#answer.epoch}-${seq}`;
+    this.settle();
+  }
+
+  /** Tells everyone how things stand. A callback may close any watch, or the client. */
+  settle(): void {
+    for (const watcher of this.#watchers) {
+      const latest = this.#latest;
+      if (latest && latest !== watcher.told && this.#host.connection.state !== 'closed') {
+        watcher.told = latest;
+        watcher.cursor = latest.cursor;
+        if ('reason' in latest) notify(watcher.options.onNoValue, latest);
+        else notify(watcher.options.onValue, latest);
+      }
+      const isUnserved = this.#failures > 0 || this.#phase === 'forbidden';
+      const state = stateOf(this.#host, this.#topic, this.#isCaughtUp, isUnserved);
+      if (state === watcher.state || !this.#watchers.has(watcher)) continue;
+      watcher.state = state;
+      notify(watcher.options.onState, state);
+    }
+  }
+
+  #quickestMs(): number {
+    return Math.min(...[...this.#watchers].map(({ options }) => options.everyMs ?? 0));
+  }
+
+  #ask(): void {
+    if (!this.#host.connection.isOpen) return;
+    this.#phase = 'asked';
+    this.#everyMs = this.#quickestMs();
+    this.#host.connection.send({
+      type: 'watch',
+      topic: this.#topic,
+      cursor: this.#latest?.cursor,
+      every_ms: this.#everyMs,
+    });
+  }
+
+  #leave(): void {
+    if (this.#phase === 'asked') this.#host.unsubscribe(this.#topic);
+    this.#stop();
+  }
+
+  #stop(): void {
+    clearTimeout(this.#retryTimer);
+    this.#phase = 'idle';
+    this.#answer = undefined;
+    this.#isCaughtUp = false;
+  }
+
+  #refused(error: LanternError): void {
+    this.#stop();
+    if (PASSING_ERRORS.has(error.code)) {
+      this.#phase = 'backing_off';
+      this.#retryTimer = setTimeout(() => this.restart(), reconnectMs(this.#failures++));
+      this.settle();
+      return;
+    }
+    const watchers = [...this.#watchers];
+    this.#latest = undefined;
+    if (error.code === 'forbidden') {
+      this.#phase = 'forbidden';
+      this.settle();
+    } else for (const watcher of watchers) this.remove(watcher);
+    for (const { options } of watchers) {
+      if (error.code !== 'forbidden') notify(options.onState, 'closed');
+      notify(options.onError ?? this.#host.report, error);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+import { deepEqual, equal, throws } from 'node:assert/strict';
+import { type TestContext, test } from 'node:test';
+import type { WatchOptions } from '../src/index.ts';
+import {
+  event,
+  refusal,
+  scene,
+  subscribe,
+  subscribed,
+  TOPIC,
+  UNSUBSCRIBE,
+  UNSUBSCRIBED,
+} from './fakes.ts';
+
+const LIVE = { type: 'status', home: 'lisbon', state: 'live', lag_ms: 5 };
+const watch = (cursor?: string, every_ms = 0) => ({
+  type: 'watch',
+  topic: TOPIC,
+  ...(cursor && { cursor }),
+  every_ms,
+});
+const watching = (head: number, epoch = 'e') => ({ type: 'watching', topic: TOPIC, epoch, head });
+const value = (seq: number, epoch = 'e') => ({
+  type: 'value',
+  topic: TOPIC,
+  epoch,
+  seq,
+  data: seq,
+});
+const noValue = (seq: number, reason: string) => ({
+  type: 'no_value',
+  topic: TOPIC,
+  epoch: 'e',
+  seq,
+  reason,
+});
+
+function watched(t: TestContext) {
+  const played = scene(t);
+  const shown: unknown[] = [];
+  const states: string[] = [];
+  const widget: WatchOptions = {
+    onValue: ({ data }) => shown.push(data),
+    onNoValue: ({ reason }) => shown.push(reason),
+    onState: (state) => states.push(state),
+  };
+  return { ...played, shown, states, widget };
+}
+
+test('a watch shows each value, and says which it has when it returns', async (t) => {
+  const { lantern, accepted, shown, widget } = watched(t);
+  const handle = lantern.watch(TOPIC, widget);
+  const first = await accepted();
+  deepEqual(first.requests(), [watch()]);
+  first.say(watching(0), noValue(0, 'unused'), value(1), value(7));
+  first.hangUp(1012);
+  const second = await accepted();
+  deepEqual(second.requests(), [watch('e-7')]);
+  second.say(watching(90), value(90), noValue(91, 'requested'));
+  deepEqual(shown, ['unused', 1, 7, 90, 'requested']);
+  equal(handle.cursor, 'e-91');
+});
+
+test('a watch is live only once it has the newest value of the present epoch', async (t) => {
+  const { lantern, accepted, states, widget } = watched(t);
+  lantern.watch(TOPIC, widget);
+  let socket = await accepted();
+  socket.say(watching(5), LIVE);
+  equal(states.at(-1), 'catching_up');
+  socket.say(value(5));
+  equal(states.at(-1), 'live');
+
+  socket.hangUp(1012);
+  socket = await accepted();
+  socket.say(watching(5), LIVE);
+  equal(states.at(-1), 'live');
+
+  socket.hangUp(1012);
+  socket = await accepted();
+  socket.say(watching(3, 'f'), LIVE);
+  equal(states.at(-1), 'catching_up');
+  socket.say(value(3, 'f'));
+  equal(states.at(-1), 'live');
+});
+
+test('watches of one topic share its value, at the quickest pace', async (t) => {
+  const { lantern, accepted, pass, shown, widget } = watched(t);
+  const slow = lantern.watch(TOPIC, { ...widget, everyMs: 5000 });
+  const socket = await accepted();
+  socket.say(watching(2), value(2));
+  const quick = lantern.watch(TOPIC, { ...widget, everyMs: 250 });
+  await pass();
+  deepEqual(shown, [2, 2]);
+  deepEqual(socket.requests(), [watch(undefined, 5000), UNSUBSCRIBE, watch('e-2', 250)]);
+  slow.close();
+  socket.say(value(3), UNSUBSCRIBED, watching(3), value(3));
+  deepEqual(shown, [2, 2, 3]);
+  quick.close();
+  deepEqual(socket.requests(), [UNSUBSCRIBE]);
+});
+
+test('a topic that is also subscribed is watched over a second socket', async (t) => {
+  const { lantern, accepted, seen, shown, handlers, widget } = watched(t);
+  lantern.watch(TOPIC, widget);
+  const first = await accepted();
+  first.say(watching(2), value(2));
+  lantern.subscribe(TOPIC, handlers);
+  const second = await accepted();
+  deepEqual(first.requests(), [watch(), UNSUBSCRIBE, subscribe()]);
+  deepEqual(second.requests(), [watch('e-2')]);
+  first.say(UNSUBSCRIBED, subscribed(2), event(3), event(4));
+  second.say(watching(4), value(4));
+  deepEqual(
+    [seen, shown],
+    [
+      [3, 4],
+      [2, 4],
+    ],
+  );
+  lantern.close();
+  equal(second.closed, true);
+});
+
+test('a watch outlasts passing refusals, and a forbidden one waits for a token', async (t) => {
+  const { lantern, accepted, idle, seen, shown, widget } = watched(t);
+  lantern.watch(TOPIC, widget);
+  const socket = await accepted();
+  socket.say(refusal('not_ready'));
+  await idle(socket, 1);
+  socket.say(watching(2), value(2), refusal('forbidden'));
+  await idle(socket, 20);
+  deepEqual([socket.requests(), seen], [[watch(), watch()], ['forbidden']]);
+  socket.say({ type: 'authed' }, watching(2), value(2));
+  deepEqual([socket.requests(), shown], [[watch()], [2, 2]]);
+});
+
+test('a subscription that starts some events back resumes by its cursor', async (t) => {
+  const { lantern, accepted, seen, handlers } = scene(t);
+  lantern.subscribe(TOPIC, { ...handlers, last: 3 });
+  const first = await accepted();
+  deepEqual(first.requests(), [{ ...subscribe(), last: 3 }]);
+  first.say(subscribed(6, 9), event(7));
+  first.hangUp(1012);
+  deepEqual((await accepted()).requests(), [subscribe('e-7')]);
+  deepEqual(seen, [7]);
+});
+
+test('going back for the last events repeats none to those already there', async (t) => {
+  const { lantern, accepted, pass, seen, handlers } = scene(t);
+  lantern.subscribe(TOPIC, handlers);
+  const socket = await accepted();
+  socket.say(subscribed(8), event(9));
+  const charts = [3, 1].map((last) => {
+    const points: number[] = [];
+    lantern.subscribe(TOPIC, { ...handlers, last, onEvent: ({ seq }) => points.push(seq) });
+    return points;
+  });
+  await pass();
+  deepEqual(socket.requests(), [subscribe(), UNSUBSCRIBE, { ...subscribe(), last: 3 }]);
+  socket.say(UNSUBSCRIBED, subscribed(7, 10), event(8), event(9), event(10));
+  deepEqual([seen, ...charts], [[9, 10], [8, 9, 10], [10]]);
+});
+
+test('a pace or a count that no replica takes is refused at once', (t) => {
+  const { lantern, handlers, widget } = watched(t);
+  throws(() => lantern.watch(TOPIC, { ...widget, everyMs: 100 as 0 }), /250, 1000/);
+  throws(() => lantern.watch(TOPIC, { onValue() {} } as never), /onNoValue/);
+  throws(() => lantern.subscribe(TOPIC, { ...handlers, last: 1001 }), /1,000/);
+});
