@@ -5,7 +5,7 @@ import type { EventFrame, HomeState, ResetReason, TopicFrame } from './frames.ts
 import { eventOf, type Subscriber, type TopicState } from './subscription.ts';
 
 /** `unauthorized` concerns the connection, which mends it with a new token. */
-const PASSING_ERRORS = new Set(['overloaded', 'not_ready', 'unauthorized']);
+export const PASSING_ERRORS = new Set(['overloaded', 'not_ready', 'unauthorized']);
 
 /** A replica that is `live` has all that its home had a second ago. The rest is slack. */
 const AHEAD_MS = 2_000;
@@ -18,6 +18,20 @@ export interface Host {
   /** The topic has no subscriber left. */
   forget(topic: string): void;
   report(error: LanternError): void;
+}
+
+/** A gateway that has lost its region keeps its connections, but nobody catches up on it. */
+export function stateOf(
+  host: Host,
+  topic: string,
+  isCaughtUp: boolean,
+  isUnserved: boolean,
+): TopicState {
+  const { state } = host.connection;
+  if (state !== 'connected') return state;
+  const home = host.homeState(topic);
+  if (home && (isCaughtUp || home === 'cut_off')) return home;
+  return isUnserved ? 'connecting' : 'catching_up';
 }
 
 /**
@@ -35,6 +49,8 @@ export class Channel {
   #phase: 'idle' | 'asked' | 'streaming' | 'backing_off' = 'idle';
   /** What was asked for, and then what was last received. */
   #cursor: string | undefined;
+  /** How many events back the unanswered request starts, in place of a cursor. */
+  #last = 0;
   #stream = { epoch: '', seq: 0, head: 0 };
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #aheadTimer: ReturnType<typeof setTimeout> | undefined;
@@ -115,7 +131,7 @@ export class Channel {
       const caughtUp = this.#phase === 'streaming' && seq >= head && subscriber.isAhead(epoch, seq);
       const justNow = caughtUp && !subscriber.caughtUp;
       subscriber.caughtUp = caughtUp;
-      subscriber.enter(this.#state(caughtUp));
+      subscriber.enter(stateOf(this.#host, this.#topic, caughtUp, this.#isUnserved));
       if (justNow && this.#subscribers.has(subscriber) && this.#phase === 'streaming') {
         const cursor = subscriber.cursor as string;
         notify(subscriber.options.onCaughtUp, { topic: this.#topic, seq: subscriber.seq, cursor });
@@ -154,15 +170,6 @@ export class Channel {
     }
   }
 
-  /** A gateway that has lost its region keeps its connections, but nobody catches up on it. */
-  #state(caughtUp: boolean): TopicState {
-    const { state } = this.#host.connection;
-    if (state !== 'connected') return state;
-    const home = this.#host.homeState(this.#topic);
-    if (home && (caughtUp || home === 'cut_off')) return home;
-    return this.#isUnserved ? 'connecting' : 'catching_up';
-  }
-
   #deliver(frame: EventFrame, text: string): void {
     const stream = this.#stream;
     if (this.#phase !== 'streaming' || frame.seq !== stream.seq + 1) {
@@ -185,9 +192,15 @@ export class Channel {
   #ask(candidates = [...this.#subscribers]): void {
     if (!this.#host.connection.isOpen || candidates.length === 0) return;
     const placed = candidates.filter(({ cursor }) => cursor !== undefined);
-    this.#cursor = placed.sort((a, b) => a.seq - b.seq)[0]?.cursor;
+    this.#last = Math.max(...candidates.map(({ wantsLast }) => wantsLast));
+    this.#cursor = this.#last ? undefined : placed.sort((a, b) => a.seq - b.seq)[0]?.cursor;
     this.#phase = 'asked';
-    this.#host.connection.send({ type: 'subscribe', topic: this.#topic, cursor: this.#cursor });
+    this.#host.connection.send({
+      type: 'subscribe',
+      topic: this.#topic,
+      cursor: this.#cursor,
+      last: this.#last || undefined,
+    });
   }
 
   #begin(epoch: string, seq: number, head: number): void {
@@ -200,12 +213,14 @@ export class Channel {
       subscriber.caughtUp = false;
       this.#place(subscriber);
     }
+    this.#last = 0;
   }
 
-  /** Gives "from now on" and "from the beginning" their cursors in this stream. */
+  /** Gives "from now on", "the last few" and "from the beginning" their cursors in this stream. */
   #place(subscriber: Subscriber): void {
     const { epoch, seq, head } = this.#stream;
-    subscriber.cursor ??= `${epoch}-${Math.max(seq, head)}`;
+    if (subscriber.wantsLast > this.#last) return;
+    subscriber.cursor ??= `${epoch}-${Math.max(seq, head - subscriber.wantsLast)}`;
     if (subscriber.cursor === '0' && seq === 0) subscriber.cursor = `${epoch}-0`;
   }
 

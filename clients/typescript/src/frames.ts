@@ -4,7 +4,8 @@ import type { Roster } from './presence.ts';
 export type Request =
   | { type: 'auth'; token: string }
   | { type: 'heartbeat'; seconds: number; seal?: string }
-  | { type: 'subscribe'; topic: string; cursor?: string }
+  | { type: 'subscribe'; topic: string; cursor?: string; last?: number }
+  | { type: 'watch'; topic: string; cursor?: string; every_ms: number }
   | { type: 'join'; topic: string; id: string; state: unknown }
   | { type: 'leave'; topic: string }
   | { type: 'unsubscribe'; topic: string };
@@ -19,11 +20,27 @@ export type TopicFrame =
   | ({ type: 'subscribed'; head: number } & Placed)
   | EventFrame
   | ({ type: 'reset'; reason: ResetReason } & Placed)
-  | { type: 'error'; topic?: string; error: string; message: string; request?: 'join' };
+  | ErrorFrame;
+
+export type ErrorFrame = {
+  type: 'error';
+  topic?: string;
+  error: string;
+  message: string;
+  request?: 'join';
+};
+
+/** What a replica says about one watch. */
+export type WatchFrame = { topic: string; epoch: string } & (
+  | { type: 'watching'; head: number }
+  | { type: 'value'; seq: number; data: unknown }
+  | { type: 'no_value'; seq: number; reason: NoValueReason }
+);
 
 /** What a replica may send. Later versions may add types and fields, which are ignored. */
 export type Frame =
   | TopicFrame
+  | WatchFrame
   | { type: 'unsubscribed'; topic: string }
   | { type: 'status'; home: string; state: HomeState; lag_ms: number | null }
   | ({ type: 'presence'; topic: string } & Roster)
@@ -32,4 +49,5 @@ export type Frame =
   | { type: 'ping'; next_bytes?: number };
 
 export type ResetReason = 'expired' | 'unknown_cursor' | 'requested';
+export type NoValueReason = 'unused' | 'expired' | 'requested';
 export type HomeState = 'live' | 'lagging' | 'cut_off';

@@ -6,6 +6,7 @@ import { Follower, type FollowerHost, type FollowOptions } from './follow.ts';
 import type { Frame, HomeState } from './frames.ts';
 import { type JoinOptions, type Membership, Rooms } from './presence.ts';
 import { type SubscribeOptions, Subscriber, type Subscription } from './subscription.ts';
+import { PACES, Watch, type Watcher, type WatchOptions } from './watch.ts';
 
 /** How fresh one home region's topics are. Losing the connection makes it `cut_off`. */
 export interface Status {
@@ -26,6 +27,7 @@ export interface LanternOptions extends ConnectionOptions {
 const LIVE_MS = 1_000;
 /** How often a replica repeats any other status, whose lag may have grown by as much since. */
 const STATUS_EVERY_MS = 2_000;
+const MAX_LAST = 1_000;
 
 /** One connection, for up to 1,000 topics. It opens at once, and mends itself until closed. */
 export class Lantern {
@@ -37,6 +39,10 @@ export class Lantern {
   readonly #host: Host;
   readonly #followerHost: FollowerHost;
   readonly #channels = new Map<string, Channel>();
+  readonly #watches = new Map<string, Watch>();
+  readonly #watchHost: Host;
+  /** A connection has one stream of a topic, so this one watches those that are also subscribed. */
+  #second: Lantern | undefined;
   readonly #followers = new Set<Follower>();
   /** What the replica last said of each home. */
   readonly #homes = new Map<string, Status>();
@@ -55,12 +61,7 @@ export class Lantern {
         for (const home of this.#homes.keys()) this.#tell(home);
       },
       error: this.#report,
-      signedOut: (error) => {
-        if (this.state === 'closed') return;
-        Object.assign(this, { error });
-        this.close();
-        this.#report(error);
-      },
+      signedOut: (error) => this.#signOut(error),
     });
     this.#host = {
       connection,
@@ -73,6 +74,7 @@ export class Lantern {
       forget: (topic) => this.#channels.delete(topic),
       report: this.#report,
     };
+    this.#watchHost = { ...this.#host, forget: (topic) => this.#watches.delete(topic) };
     this.#rooms = new Rooms(this.#host, (topic) => this.#ended(topic));
     this.#followerHost = {
       connection,
@@ -82,7 +84,7 @@ export class Lantern {
       forget: (follower) => this.#followers.delete(follower),
       report: this.#report,
     };
-    bind(this, 'subscribe', 'follow', 'join', 'renewToken', 'close');
+    bind(this, 'subscribe', 'watch', 'follow', 'join', 'renewToken', 'close');
   }
 
   /** Delivers a topic's events in order, with no gap and no repeat, or says that it cannot. */
@@ -91,7 +93,29 @@ export class Lantern {
     if (!options.onEvent || !options.onReset) {
       throw new TypeError('subscribe needs onEvent, and onReset to hear of missed events');
     }
+    const { last = 0 } = options;
+    if (!Number.isInteger(last) || last < 0 || last > MAX_LAST) {
+      throw new RangeError('last is a whole number of events, up to 1,000');
+    }
     return this.#read(topic, options);
+  }
+
+  /** Gives a topic's newest event, and then newer ones. It skips any that are out of date. */
+  watch<T = unknown>(topic: string, options: WatchOptions<T>): Subscription {
+    this.#check(topic);
+    if (!options.onValue || !options.onNoValue) {
+      throw new TypeError('watch needs onValue, and onNoValue to hear that there is none');
+    }
+    if (!PACES.includes(options.everyMs ?? 0)) {
+      throw new RangeError('everyMs is 0, 250, 1000 or 5000');
+    }
+    const isOnSecond = this.#second ? this.#second.#watches.has(topic) : false;
+    const client = isOnSecond || this.#channels.has(topic) ? this.#secondClient() : this;
+    const watch = client.#watches.get(topic) ?? new Watch(topic, client.#watchHost);
+    const watcher: Watcher = { options, state: 'connecting' };
+    client.#watches.set(topic, watch);
+    watch.add(watcher);
+    return handle(topic, watcher, () => watch.remove(watcher));
   }
 
   /** Loads a snapshot, delivers the events after it, and does both again when in doubt. */
@@ -113,8 +137,8 @@ export class Lantern {
   }
 
   /** Calls the token function now, and goes on with its token. Rejects with `no_token`. */
-  renewToken(): Promise<void> {
-    return this.#host.connection.renewToken();
+  async renewToken(): Promise<void> {
+    await Promise.all([this.#host.connection.renewToken(), this.#second?.renewToken()]);
   }
 
   /** Ends the connection and every subscription. Their cursors stay readable. */
@@ -122,6 +146,25 @@ export class Lantern {
     this.#host.connection.close();
     for (const follower of this.#followers) follower.end();
     this.#channels.clear();
+    this.#watches.clear();
+    this.#second?.close();
+  }
+
+  #secondClient(): Lantern {
+    this.#second ??= new Lantern({
+      ...this.#options,
+      onState: undefined,
+      onStatus: undefined,
+      onError: (error) => (this.#second?.error ? this.#signOut(error) : this.#report(error)),
+    });
+    return this.#second;
+  }
+
+  #signOut(error: LanternError): void {
+    if (this.state === 'closed') return;
+    Object.assign(this, { error });
+    this.close();
+    this.#report(error);
   }
 
   #check(topic: string): void {
@@ -133,6 +176,11 @@ export class Lantern {
   }
 
   #read(topic: string, options: SubscribeOptions): Subscription {
+    const watch = this.#watches.get(topic);
+    if (watch) {
+      watch.moveTo(this.#secondClient().#watchHost);
+      this.#secondClient().#watches.set(topic, watch);
+    }
     const channel = this.#channels.get(topic) ?? new Channel(topic, this.#host);
     const subscriber = new Subscriber(options);
     this.#channels.set(topic, channel);
@@ -145,7 +193,12 @@ export class Lantern {
     this.#unwatched.clear();
     this.#leaving.clear();
     this.#rooms.restart();
-    for (const channel of this.#channels.values()) channel.restart();
+    for (const [, stream] of this.#streams()) stream.restart();
+  }
+
+  *#streams(): Iterable<[string, Channel | Watch]> {
+    yield* this.#channels;
+    yield* this.#watches;
   }
 
   #entered(state: ConnectionState): void {
@@ -154,7 +207,7 @@ export class Lantern {
     // Every channel is up to date before the application hears anything.
     if (state === 'connected') this.#retryRefused();
     else this.#startAfresh();
-    for (const channel of this.#channels.values()) channel.settle();
+    for (const [, stream] of this.#streams()) stream.settle();
     this.#rooms.settle();
     for (const home of lost)
       notify(this.#options.onStatus, { home, state: 'cut_off', lagMs: null });
@@ -171,13 +224,21 @@ export class Lantern {
       case 'presence':
         this.#rooms.byTopic.get(frame.topic)?.receive(frame);
         break;
+      case 'watching':
+      case 'value':
+      case 'no_value':
+        if (!this.#leaving.has(frame.topic)) this.#watches.get(frame.topic)?.receive(frame, text);
+        break;
       case 'event':
       case 'subscribed':
       case 'reset':
       case 'error':
         if (frame.topic !== undefined) {
-          if (!this.#leaving.has(frame.topic))
-            this.#channels.get(frame.topic)?.receive(frame, text);
+          if (!this.#leaving.has(frame.topic)) {
+            const watch = this.#watches.get(frame.topic);
+            if (watch && frame.type === 'error') watch.receive(frame, text);
+            else this.#channels.get(frame.topic)?.receive(frame, text);
+          }
           if (frame.type === 'error') this.#ended(frame.topic);
         } else if (frame.type === 'error') {
           this.#report(new LanternError(frame.error, frame.message));
@@ -203,7 +264,7 @@ export class Lantern {
 
   #ended(topic: string): void {
     const home = homeOf(topic);
-    for (const topics of [this.#channels, this.#leaving, this.#rooms.byTopic]) {
+    for (const topics of [this.#channels, this.#watches, this.#leaving, this.#rooms.byTopic]) {
       for (const other of topics.keys()) if (homeOf(other) === home) return;
     }
     if (this.#homes.has(home)) this.#unwatched.add(home);
@@ -225,8 +286,8 @@ export class Lantern {
   }
 
   #tell(home: string): void {
-    for (const [topic, channel] of this.#channels) {
-      if (homeOf(topic) === home) channel.settle();
+    for (const [topic, stream] of this.#streams()) {
+      if (homeOf(topic) === home) stream.settle();
     }
     this.#rooms.settle();
     const status = this.#status(home);
@@ -235,6 +296,7 @@ export class Lantern {
 
   #retryRefused(): void {
     for (const room of this.#rooms.byTopic.values()) room.retry();
+    for (const watch of this.#watches.values()) watch.retry();
     for (const follower of this.#followers) follower.retry();
   }
 
