@@ -16,3 +16,4 @@ export type {
   TopicState,
 } from './subscription.ts';
 export type { Token } from './tokens.ts';
+export type { NoValue, WatchOptions } from './watch.ts';

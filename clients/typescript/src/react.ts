@@ -1,14 +1,16 @@
 // Everything here starts in an effect and ends in its clean-up, so StrictMode may run it twice.
 
-import { useEffect, useInsertionEffect, useRef, useState } from 'react';
+import { useEffect, useInsertionEffect, useRef } from 'react';
 import type { LanternError } from './error.ts';
 import { followInGroup } from './groups.ts';
 import { Lantern, type LanternOptions } from './lantern.ts';
 import type { Member, Membership } from './presence.ts';
+import { signedOut, useLatest, useOwned } from './react-owned.ts';
 import { check, checkTopic, type Snapshot } from './snapshot.ts';
 import type { LanternEvent, Position, Reset, TopicState } from './subscription.ts';
 import { type GivenToken, UserTokens } from './user-tokens.ts';
 
+export * from './react-values.ts';
 export type { UserToken } from './user-tokens.ts';
 
 export interface ClientOptions extends Omit<LanternOptions, 'token'> {
@@ -198,37 +200,4 @@ export function usePresence<State = unknown, Info = unknown>(
     if (state !== undefined) membership.current?.setState(state);
   }, [JSON.stringify(state)]);
   return shown;
-}
-
-/** What every view shows once its client's user is signed out. */
-function signedOut(lantern: Lantern | undefined): { status?: TopicState; error?: LanternError } {
-  return lantern?.error ? { status: 'closed', error: lantern.error } : {};
-}
-
-/** A value is kept with what it was opened for, so that no render gets another user's or topic's. */
-function useOwned<T>(
-  owner: unknown[],
-  initial: T,
-  open: (show: (value: T) => void) => { close(): void } | undefined,
-): T {
-  const [shown, setShown] = useState<{ owner: unknown[]; value: T }>();
-  useEffect(() => {
-    let isOpen = true;
-    const source = open((value) => isOpen && setShown({ owner, value }));
-    return () => {
-      isOpen = false;
-      source?.close();
-      setShown(undefined);
-    };
-    // biome-ignore lint/correctness/useExhaustiveDependencies: `open` differs only with the owner.
-  }, owner);
-  return shown?.owner.every((part, i) => Object.is(part, owner[i])) ? shown.value : initial;
-}
-
-function useLatest<T>(value: T): { readonly current: T } {
-  const ref = useRef(value);
-  useEffect(() => {
-    ref.current = value;
-  });
-  return ref;
 }

@@ -31,6 +31,8 @@ export interface PublishOptions {
    * its owner, and one by `'*'` leaves it with none.
    */
   writer?: string;
+  /** Watchers get this event for so long, such as `'7d'`. At most 30 days, and 4 KiB of data. */
+  keep?: string;
 }
 
 /** Keys last 5 minutes, and the last attempt needs time to arrive. */
@@ -109,13 +111,14 @@ export class Publisher {
   }
 
   #enqueue(topic: string, member: string, options: PublishOptions = {}): Promise<Receipt> {
-    const { key, seq, writer } = options;
+    const { key, seq, writer, keep } = options;
     if (typeof topic !== 'string') throw new TypeError('the topic must be a string');
     if (seq !== undefined && !Number.isSafeInteger(seq)) throw new TypeError(`${seq} is not a seq`);
     const name = JSON.stringify(key ?? drawKey());
     const number = seq === undefined ? '' : `"seq":${seq},`;
     const owner = writer === undefined ? '' : `"writer":${JSON.stringify(writer)},`;
-    const text = `{"topic":${JSON.stringify(topic)},"key":${name},${number}${owner}${member}},`;
+    const kept = keep === undefined ? '' : `"keep":${JSON.stringify(keep)},`;
+    const text = `{"topic":${JSON.stringify(topic)},"key":${name},${number}${owner}${kept}${member}},`;
     // The length alone may show that it is too large, which spares encoding it.
     const encoded = text.length > BATCH_MAX_BYTES ? undefined : encode(text);
     if (!encoded || encoded.bytes > BATCH_MAX_BYTES) {
