@@ -216,6 +216,16 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     if (wire.channel().isOpen()) alarm = shard.loop.schedule(action, delay, unit);
   }
 
+  /** An alarm for a client that must have sent something by then. What it has sent is read first. */
+  final void setDeadline(Runnable action, long delay, TimeUnit unit) {
+    Runnable unlessUnread =
+        () -> {
+          if (shard.hasYetToRead(wire.channel())) setDeadline(action, LINGER_SECONDS, SECONDS);
+          else action.run();
+        };
+    setAlarm(unlessUnread, delay, unit);
+  }
+
   final void cancelAlarm() {
     if (alarm != null) alarm.cancel(false);
     alarm = null;

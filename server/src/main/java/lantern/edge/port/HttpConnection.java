@@ -471,6 +471,6 @@ final class HttpConnection extends Client implements Publishes.Asker {
             ? (hasShare() && replies.size() == 0 ? IDLE_NANOS : STALL_NANOS) - quietNanos
             : FIRST_REQUEST_NANOS - (nowNanos - openedNanos);
     if (leftNanos <= 0) wire.channel().close();
-    else setAlarm(this::closeIfIdle, Math.min(leftNanos, STALL_NANOS), NANOSECONDS);
+    else setDeadline(this::closeIfIdle, Math.min(leftNanos, STALL_NANOS), NANOSECONDS);
   }
 }

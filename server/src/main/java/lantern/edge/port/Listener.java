@@ -39,16 +39,17 @@ final class Listener extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var channel = (Channel) accepted;
     var verdict = screen.judge(channel, System.nanoTime());
-    if (verdict != Screen.Verdict.NOWHERE) deal(channel, verdict == Screen.Verdict.PUBLISHERS);
+    if (verdict != Screen.Verdict.NOWHERE) deal(channel, verdict);
     if (mustWait() && context.channel().config().isAutoRead()) pause(context, PAUSE_MILLIS);
   }
 
-  private void deal(Channel channel, boolean isPublisher) {
+  private void deal(Channel channel, Screen.Verdict verdict) {
     sockets.accepted();
     channel.closeFuture().addListener(uncount);
     next = (next + 1) % shards.size();
     Shard forPublishers = publishers.get(next % publishers.size());
-    (isPublisher ? forPublishers : shards.get(next)).adopt(channel, forPublishers);
+    Shard first = verdict == Screen.Verdict.PUBLISHERS ? forPublishers : shards.get(next);
+    first.adopt(channel, verdict == Screen.Verdict.VIEWERS, forPublishers);
   }
 
   private boolean mustWait() {

@@ -1,5 +1,6 @@
 package lantern.edge.port;
 
+import lantern.edge.port.wire.Polls;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -36,7 +37,7 @@ final class Shard {
   // waits in the lobby and does not hold up the clients that stayed.
   private static final int STARTS_AT_A_TIME = 16;
   private static final int TLS_STARTS_AT_A_TIME = 4;
-  private static final long LOBBY_MAX_NANOS = SECONDS.toNanos(10);
+  private static final long PUBLISH_WAIT_MAX_NANOS = SECONDS.toNanos(10);
 
   /** After a longer wait, it is worth a system call to see whether the client is still there. */
   private static final long LOBBY_BRIEF_NANOS = MILLISECONDS.toNanos(200);
@@ -63,7 +64,7 @@ final class Shard {
 
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(Screen.PEEK_BYTES);
   private final WriteBuffer writeBuffer;
-  private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
+  private final Lobby<Arrival> lobby;
   private final ArrayDeque<Valve> pipelines = new ArrayDeque<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Runnable work = fatal(this::work);
@@ -86,6 +87,8 @@ final class Shard {
     this.pressure = pressure;
     this.parts = parts;
     this.admission = admission;
+    int starts = parts.tls().isPresent() ? TLS_STARTS_AT_A_TIME : STARTS_AT_A_TIME;
+    this.lobby = new Lobby<>(starts, this::start, this::sendAway, System.nanoTime());
     this.subscribers = new Subscribers(admission, parts.wallClock());
     this.heldInput = new HeldInput(limits.inputBytes());
     this.evictions = new Evictions(admission);
@@ -146,10 +149,10 @@ final class Shard {
    *
    * @param publishers where the connection moves if it turns out to be a publisher's
    */
-  void adopt(Channel channel, Shard publishers) {
+  void adopt(Channel channel, boolean isViewer, Shard publishers) {
     var arrival = new Arrival(channel, publishers, System.nanoTime());
     admission.turnstile.inLobby.incrementAndGet();
-    loop.execute(() -> lobby.addLast(arrival));
+    loop.execute(() -> lobby.add(arrival, isViewer, arrival.atNanos));
     wake();
   }
 
@@ -195,7 +198,7 @@ final class Shard {
     presence.work(nowNanos);
     boolean more = delivery.work(nowNanos);
     if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
-    startArrivals(nowNanos);
+    lobby.work(Polls.areBehind(), nowNanos);
     for (int i = 0; i < STARTS_AT_A_TIME && !pipelines.isEmpty(); i++) pipelines.remove().unpause();
     more |= !lobby.isEmpty() || !pipelines.isEmpty();
     // The loop runs a plain task at once, and a scheduled one only after it has polled the sockets.
@@ -229,26 +232,27 @@ final class Shard {
     loop.schedule(ring, NAP_NANOS, NANOSECONDS);
   }
 
-  private void startArrivals(long nowNanos) {
-    int starts = parts.tls().isPresent() ? TLS_STARTS_AT_A_TIME : STARTS_AT_A_TIME;
-    for (; starts > 0 && !lobby.isEmpty(); starts--) {
-      Arrival arrival = lobby.removeFirst();
-      admission.turnstile.inLobby.decrementAndGet();
-      Channel channel = arrival.channel;
-      long waitedNanos = nowNanos - arrival.atNanos;
-      boolean hasLeft = waitedNanos > LOBBY_BRIEF_NANOS && Newcomer.of(channel).hasLeft();
-      if (waitedNanos < LOBBY_MAX_NANOS && !hasLeft) {
-        start(arrival);
-      } else {
-        admission.count(ClientAdmission.Reason.HANDSHAKES);
-        Screen.refuseIfPublisher(channel, scratch);
-        loop.register(channel).addListener(_ -> channel.close());
-      }
-    }
+  /** Whether a client's next step waits for this thread, and so is not the client's to hurry. */
+  boolean hasYetToRead(Channel channel) {
+    return Polls.areBehind() && !Newcomer.peek(channel, scratch).isEmpty();
+  }
+
+  private void sendAway(Arrival arrival) {
+    admission.turnstile.inLobby.decrementAndGet();
+    admission.count(ClientAdmission.Reason.HANDSHAKES);
+    Screen.refuse(arrival.channel, scratch);
+    loop.register(arrival.channel).addListener(_ -> arrival.channel.close());
   }
 
   private void start(Arrival arrival) {
     Channel channel = arrival.channel;
+    long waitedNanos = System.nanoTime() - arrival.atNanos;
+    if ((isForPublishers && waitedNanos > PUBLISH_WAIT_MAX_NANOS)
+        || (waitedNanos > LOBBY_BRIEF_NANOS && Newcomer.of(channel).hasLeft())) {
+      sendAway(arrival);
+      return;
+    }
+    admission.turnstile.inLobby.decrementAndGet();
     parts.tls().ifPresent(current -> Tls.install(channel, current.get()));
     loop.register(channel);
     if (!channel.isOpen()) return;
@@ -259,7 +263,6 @@ final class Shard {
 
   /** Starts reading HTTP from a channel that is registered with this loop. */
   void serve(Channel channel) {
-
     HttpConnection.install(this, new ClientWire(channel, writeBuffer));
   }
 }

@@ -112,7 +112,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
       authenticated = admit(Verdict.ANYONE, session);
       return;
     }
-    setAlarm(() -> refuse(noToken()), AUTH_WITHIN_SECONDS, SECONDS);
+    setDeadline(() -> refuse(noToken()), AUTH_WITHIN_SECONDS, SECONDS);
     HttpConnection.bearerToken(request).ifPresent(token -> authenticate(token, session));
   }
 

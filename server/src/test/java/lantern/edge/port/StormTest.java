@@ -25,16 +25,13 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** More new connections than one of the port's threads can take up. */
 @Timeout(120)
-@EnabledIfSystemProperty(
-    named = "knownBugs",
-    matches = "fail",
-    disabledReason = "each shows a known bug, and takes all of a machine's time or ports")
 class StormTest {
   private static final PortLimits ONE_CORE =
       PortLimits.of(HeapPlan.ofGateway(1L << 30, 1), 20_000, true);
 
   @Test
   @KnownBug("flood-delays-viewers")
+  @EnabledIfSystemProperty(named = "knownBugs", matches = "fail", disabledReason = "it shows a known bug, and takes all of a machine's time or ports")
   void aViewerDoesNotWaitBehindAFloodOfPublishersSockets() throws Exception {
     try (var port = new Port(ONE_CORE, Transport.best())) {
       port.publisher = (_, _, _) -> {};
@@ -97,7 +94,6 @@ class StormTest {
 
   /** Checking a token stands in for all that a cold process does slowly. */
   @Test
-  @KnownBug("cold-storm-drops-viewers")
   void noViewerOfAStormIsDroppedByAProcessThatIsSlowToStartEach() throws Exception {
     try (var port = new Port(ONE_CORE, Transport.best(), true);
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {

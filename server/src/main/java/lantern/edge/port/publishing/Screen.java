@@ -1,5 +1,9 @@
 package lantern.edge.port.publishing;
 
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.HttpReply;
+import lantern.edge.port.protocol.FirstBytes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -26,6 +30,7 @@ public final class Screen {
     /** It has been closed. */
     NOWHERE,
     PUBLISHERS,
+    VIEWERS,
     ANY_SHARD
   }
 
@@ -42,6 +47,11 @@ public final class Screen {
 
   public static final int PEEK_BYTES = 16 << 10;
   private static final byte[] REFUSAL = PublishReplies.TURNED_AWAY.asLastOnItsConnection();
+
+  /** A proxy tries its next server after this. */
+  private static final byte[] ELSEWHERE =
+      HttpReply.of(new Refusal(ErrorCode.NOT_READY, ClientAdmission.Reason.HANDSHAKES.advice))
+          .asLastOnItsConnection();
 
   private static final String PUBLISH = "POST /v1/publish ";
   private static final String BEARER = ": Bearer ";
@@ -77,7 +87,7 @@ public final class Screen {
     if (turnstile.isSpent(nowNanos)) stragglersUntilNanos = nowNanos + STRAGGLERS_NANOS;
     if (newcomer.hasLeft() && (isLate || nowNanos - stragglersUntilNanos < 0)) {
       turnstile.charge(Toll.TURNED_AWAY, nowNanos);
-      refuseIfPublisher(channel, scratch);
+      refuse(channel, scratch);
       Newcomer.close(channel);
       return Verdict.NOWHERE;
     }
@@ -93,13 +103,15 @@ public final class Screen {
     }
     if (!start.startsWith("GET ")) turnstile.charge(Toll.SERVED, nowNanos);
     if (isOverBudget && isLate) channel.attr(STALE).set(true);
-    return isPublisher ? Verdict.PUBLISHERS : Verdict.ANY_SHARD;
+    if (isPublisher) return Verdict.PUBLISHERS;
+    return FirstBytes.areOfAWebSocket(start) ? Verdict.VIEWERS : Verdict.ANY_SHARD;
   }
 
   /** Before closing a socket unread. If its input has ended, it may only have finished sending. */
-  public static void refuseIfPublisher(Channel channel, ByteBuffer scratch) {
-    if (Newcomer.peek(channel, scratch).startsWith(PUBLISH))
-      Newcomer.answer(channel, REFUSAL, scratch);
+  public static void refuse(Channel channel, ByteBuffer scratch) {
+    String start = Newcomer.peek(channel, scratch);
+    if (start.startsWith(PUBLISH)) Newcomer.answer(channel, REFUSAL, scratch);
+    if (start.startsWith(FirstBytes.WEB_SOCKET)) Newcomer.answer(channel, ELSEWHERE, scratch);
   }
 
   /**

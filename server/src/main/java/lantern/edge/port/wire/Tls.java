@@ -52,6 +52,8 @@ public final class Tls extends SslHandler {
   private Tls(Channel channel, SSLEngine engine) {
     super(engine);
     this.channel = channel;
+    // The time for a first request covers the handshake.
+    setHandshakeTimeoutMillis(0);
   }
 
   /** Call it before anything else joins the pipeline. */

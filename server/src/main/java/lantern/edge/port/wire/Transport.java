@@ -1,5 +1,6 @@
 package lantern.edge.port.wire;
 
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
@@ -24,9 +25,6 @@ public enum Transport {
    */
   private static final long UNSENT_MAX_BYTES = 4 * 1024;
 
-  /** Between turns of delivery, so that thousands of clients arriving or leaving do not stop it. */
-  private static final int SOCKETS_AT_A_TIME = 32;
-
   /** How Netty is told to set no limit. */
   private static final int ALL_SOCKETS = 0;
 
@@ -35,17 +33,17 @@ public enum Transport {
   }
 
   public IoHandlerFactory forSubscribers() {
-    return handlers(SOCKETS_AT_A_TIME);
+    return handlers(Polls.SOCKETS_AT_A_TIME, () -> Polls::poll);
   }
 
   /** Each poll takes every socket that is ready, since the loop may rest after it. */
   public IoHandlerFactory forPublishers() {
-    return handlers(ALL_SOCKETS);
+    return handlers(ALL_SOCKETS, DefaultSelectStrategyFactory.INSTANCE);
   }
 
-  private IoHandlerFactory handlers(int sockets) {
+  private IoHandlerFactory handlers(int sockets, SelectStrategyFactory polls) {
     return switch (this) {
-      case EPOLL -> EpollIoHandler.newFactory(sockets, DefaultSelectStrategyFactory.INSTANCE);
+      case EPOLL -> EpollIoHandler.newFactory(sockets, polls);
       case NIO -> NioIoHandler.newFactory();
     };
   }
