@@ -46,7 +46,7 @@ export type Frame =
   | ({ type: 'presence'; topic: string } & Roster)
   | { type: 'authed'; expires_in_ms?: number }
   | { type: 'seal'; home: string; seal: string }
-  | { type: 'ping'; next_bytes?: number };
+  | { type: 'ping'; next_bytes?: number; at_ms?: number };
 
 export type ResetReason = 'expired' | 'unknown_cursor' | 'requested';
 export type NoValueReason = 'unused' | 'expired' | 'requested';

@@ -122,3 +122,41 @@ for (const [how, end] of Object.entries({ left: UNSUBSCRIBED, refused: refusal('
     deepEqual(seen, ['catching_up', 'cut_off']);
   });
 }
+
+/** A page whose replica tells the time every 2 s. `clock` gives its reading, from the true one. */
+async function pinged(t: TestContext) {
+  const all = await live(t);
+  let trueMs = 0;
+  all.socket.say({ type: 'ping', at_ms: 700 });
+  async function run(seconds: number, clock = (ms: number) => ms) {
+    for (let i = 0; i < seconds / 2; i++) {
+      await all.idle(all.socket, 2);
+      trueMs += 2_000;
+      all.socket.say({ type: 'ping', at_ms: 700 + clock(trueMs) });
+    }
+  }
+  return { ...all, run };
+}
+
+test('timed pings keep it live, with a round trip or two a minute', async (t) => {
+  const { socket, run, seen } = await pinged(t);
+  await run(600);
+  deepEqual(seen, []);
+  ok(socket.roundTrips >= 9 && socket.roundTrips <= 20, `${socket.roundTrips}`);
+});
+
+for (const [what, clock] of [
+  ['come 3 s late', (ms: number) => ms - 3_000],
+  ['are from a clock that has leapt', (ms: number) => Math.max(ms, 13_000)],
+] as const) {
+  test(`pings that ${what} do not keep it live`, async (t) => {
+    const { socket, run, seen } = await pinged(t);
+    socket.keepsUp = false;
+    await run(10);
+    deepEqual(seen, []);
+    await run(8, clock);
+    deepEqual(seen, ['lagging']);
+    await run(10);
+    deepEqual(seen, ['lagging'], 'only round trips bring it back');
+  });
+}

@@ -1,5 +1,6 @@
 package lantern.edge.port;
 
+import lantern.edge.port.protocol.TimedPings;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
@@ -74,6 +75,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   /** Null until its first join. */
   private @Nullable RosterWatches rosters;
 
+  private @Nullable TimedPings pings;
   private @Nullable Fragments unfinished;
 
   /** Of the requests read since none was waiting. */
@@ -107,7 +109,8 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   }
 
   @Override
-  void begin(HttpRequest request, Query query, Session session) {
+  void begin(HttpRequest request, Query query, Session session) throws Refusal {
+    if (query.isOn("clock")) pings = new TimedPings(System.nanoTime());
     if (!shard.parts.access().isOn()) {
       authenticated = admit(Verdict.ANYONE, session);
       return;
@@ -166,6 +169,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
       if (frame instanceof Frame.Authed) rosters.attendee.become(PresenceJson.person(sub, grant));
       if (rosters.takes(frame)) return;
     }
+    if (pings != null && pings.replaces(frame)) return;
     var json = FrameJson.of(frame);
     announceIfLarge(json);
     put(json);
@@ -179,6 +183,10 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   @Override
   public boolean flush() {
+    if (pings != null && !closing && pings.takeDue(System.nanoTime())) {
+      putHeader(FINAL_TEXT, pings.length());
+      pings.writeTo(wire);
+    }
     boolean flushed = super.flush();
     if (waitingBytes > 0 && waitingRequests() == 0) {
       waitingBytes = 0;

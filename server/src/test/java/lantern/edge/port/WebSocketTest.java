@@ -216,6 +216,25 @@ class WebSocketTest {
   }
 
   @Test
+  void aPingTellsTheTimeAfterTheFirstWriteAndEachRoundTrip() throws IOException {
+    long dialledNanos = System.nanoTime();
+    Caller socket = port.connect().upgradeAt("/v1/ws?clock=1");
+    socket.say("{'type':'unsubscribe','topic':'lisbon/a'}").expectFrame("'unsubscribed'");
+    long firstMillis = timeInPing(socket);
+    socket.say("{'type':'unsubscribe','topic':''}").expectFrame("'unsubscribed'");
+    timeInPing(socket);
+    timeInPing(socket.say("{'type':'heartbeat','seconds':1}"));
+
+    long sinceMillis = timeInPing(socket) - firstMillis;
+    assertTrue(sinceMillis > 0 && sinceMillis <= (System.nanoTime() - dialledNanos) / 1_000_000);
+    assertEquals("clock is 0 or 1", port.connect().upgradeAt("/v1/ws?clock=2").expectClose(1008));
+  }
+
+  private static long timeInPing(Caller socket) throws IOException {
+    return Long.parseLong(socket.event().replaceFirst("^\\{'type':'ping','at_ms':(\\d+)}$", "$1"));
+  }
+
+  @Test
   void theCloseSaysWhatIsWrongWithTheToken() throws IOException {
     port.grants.put("good", Grant.EVERYTHING);
     Caller socket = port.webSocket().say("{'type':'auth','token':'bad'}");

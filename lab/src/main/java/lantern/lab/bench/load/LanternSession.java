@@ -40,6 +40,8 @@ abstract sealed class LanternSession extends ViewerSession {
   /** The browser client allows a large frame the time that it needs at 32 kbit/s. */
   private static final int SLOWEST_MICROS_A_BYTE = 250;
 
+  private static final byte[] TIMED_PING = "{\"type\":\"ping\",\"at_ms\":".getBytes(US_ASCII);
+
   private static final int SEQ_LABEL_BYTES = "\",\"seq\":".length();
   private static final int DATA_LABEL_BYTES = ",\"data\":".length();
 
@@ -48,6 +50,8 @@ abstract sealed class LanternSession extends ViewerSession {
   }
 
   void roundTripAnswered() {}
+
+  void pinged(long atMicros) {}
 
   /** The server asked for the subscription to be tried again. */
   abstract void retry(CheckedTopic subscription);
@@ -59,6 +63,12 @@ abstract sealed class LanternSession extends ViewerSession {
       event(frame, length);
     } else if (Arrays.equals(frame, 0, length, ROUND_TRIP, 0, ROUND_TRIP.length)) {
       roundTripAnswered();
+    } else if (length > TIMED_PING.length
+        && Arrays.equals(frame, 0, TIMED_PING.length, TIMED_PING, 0, TIMED_PING.length)) {
+      long atMillis = 0;
+      for (int at = TIMED_PING.length; at < length - 1; at++)
+        atMillis = atMillis * 10 + frame[at] - '0';
+      pinged(atMillis * 1000);
     } else if (!Arrays.equals(frame, 0, length, PING, 0, PING.length)) {
       control(frame, length);
     }
@@ -128,8 +138,18 @@ abstract sealed class LanternSession extends ViewerSession {
     /** A page stops saying {@code live} when a round trip takes longer. */
     private static final long PROMPT_MICROS = 2 * Crew.MICROS_A_SECOND;
 
+    private static final long CLOCK_HOLDS_MICROS = 60 * Crew.MICROS_A_SECOND;
+
     /** 0 while no round trip is under way. */
     private long askedMicros;
+
+    // As in a page, the first ping after an answer ties the server's clock to the request's time.
+    private long clockSetMicros;
+    private long firstPingMicros;
+    private long clockHoldsMicros;
+
+    /** When the last ping that came promptly was sent, or 0. */
+    private long provenMicros;
 
     Socket(CheckingViewer viewer, Backend backend) {
       super(viewer, backend);
@@ -142,11 +162,12 @@ abstract sealed class LanternSession extends ViewerSession {
 
     @Override
     List<ChannelHandler> codecs() {
-      return webSocket("/v1/ws?heartbeat=" + heartbeatS(), null);
+      return webSocket("/v1/ws?clock=1&heartbeat=" + heartbeatS(), null);
     }
 
     @Override
     void upgraded() {
+      setClock(viewer.crew.now());
       if (viewer.token == null) {
         viewer.heard();
         viewer.accepted();
@@ -189,11 +210,29 @@ abstract sealed class LanternSession extends ViewerSession {
       if (viewer.crew.now() - askedMicros > PROMPT_MICROS && !viewer.slow()) {
         viewer.crew.count(backend, Count.LAPSED);
       }
+      setClock(askedMicros);
       askedMicros = 0;
     }
 
+    @Override
+    void pinged(long atMicros) {
+      if (firstPingMicros < 0) firstPingMicros = atMicros;
+      long sinceMicros = atMicros - firstPingMicros;
+      long sentMicros = clockSetMicros + sinceMicros;
+      if (sinceMicros <= clockHoldsMicros && viewer.crew.now() - sentMicros <= PROMPT_MICROS)
+        provenMicros = sentMicros;
+    }
+
+    private void setClock(long requestMicros) {
+      clockSetMicros = requestMicros;
+      firstPingMicros = -1;
+      clockHoldsMicros = viewer.crew.random.nextLong(CLOCK_HOLDS_MICROS / 2, CLOCK_HOLDS_MICROS);
+    }
+
     void askRoundTrip() {
-      if (askedMicros != 0) return;
+      long termMicros = viewer.crew.workload.viewers().roundTripS() * Crew.MICROS_A_SECOND;
+      boolean isProven = provenMicros != 0 && viewer.crew.now() - provenMicros < termMicros;
+      if (askedMicros != 0 || isProven) return;
       askedMicros = viewer.crew.now();
       channel().writeAndFlush(new TextWebSocketFrame("{\"type\":\"unsubscribe\",\"topic\":\"\"}"));
     }

@@ -1,5 +1,6 @@
 package lantern.edge.port.protocol;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,6 +17,7 @@ import lantern.edge.delivery.Session;
 /** A URL's parameters, held as one character for each byte until they are known to be UTF-8. */
 public record Query(Map<String, List<String>> parameters) {
   private static final int MAX_PARAMETERS = 1024;
+  private static final Pattern SECONDS = Pattern.compile("[0-9]{1,2}");
 
   public static Query of(String uri) throws Refusal {
     try {
@@ -33,8 +35,16 @@ public record Query(Map<String, List<String>> parameters) {
     return values.isEmpty() ? Optional.empty() : Optional.of(values.getFirst());
   }
 
+  public boolean isOn(String name) throws Refusal {
+    return switch (single(name).orElse("0")) {
+      case "0" -> false;
+      case "1" -> true;
+      default -> throw Refusal.badRequest(name + " is 0 or 1");
+    };
+  }
+
   public static int heartbeatSeconds(String text) throws Refusal {
-    int seconds = text.matches("[0-9]{1,2}") ? Integer.parseInt(text) : 0;
+    int seconds = SECONDS.matcher(text).matches() ? Integer.parseInt(text) : 0;
     if (seconds < 1 || seconds > Session.MAX_HEARTBEAT_SECONDS) {
       throw Refusal.badRequest("heartbeat is a whole number of seconds, from 1 to 25");
     }
