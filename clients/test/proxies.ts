@@ -33,7 +33,7 @@ export async function startProxy(
     })
     .replace(/:?8443/, `127.0.0.1:${port}`)
     .replaceAll(':8444', `:${await freePort()}`)
-    .replace(/maxconn (\d+)/g, (_, most) => `maxconn ${most / 10}`);
+    .replace(/(maxconn| ge) (\d+)/g, (_, limit, most) => `${limit} ${most / 10}`);
   if (!pems) {
     config = config
       .replace(/^ *(ssl_|proxy_ssl_|default-server ssl).*$| ssl (http2|crt.*)/gm, '')
@@ -43,7 +43,7 @@ export async function startProxy(
     const paths = ['client_body', 'proxy', 'fastcgi', 'uwsgi', 'scgi'].map(
       (use) => `${use}_temp_path ${use};`,
     );
-    config = `daemon off; pid nginx.pid; error_log error.log; events {} http { ${paths.join(' ')}\n${config} }`;
+    config = `daemon off; pid nginx.pid; error_log error.log; events { worker_connections 768; } http { ${paths.join(' ')}\n${config} }`;
   }
   writeFileSync(join(folder, name), config);
   const options =

@@ -20,6 +20,8 @@ import { PROXIES, reloads, startProxy } from './proxies.ts';
 const folder = mkdtempSync(join(tmpdir(), 'lantern-proxy-faults-'));
 after(() => rmSync(folder, { recursive: true }));
 
+const UPGRADE = 'Connection: upgrade\r\nUpgrade: viewer\r\n\r\n';
+
 /** Passes health checks. It notes each publish, and answers it with this status, or never. */
 async function standIn(t: TestContext, status: number | 'frozen' | 'dies', bodies: string[] = []) {
   const server = createServer(async (request, response) => {
@@ -27,6 +29,10 @@ async function standIn(t: TestContext, status: number | 'frozen' | 'dies', bodie
     bodies.push(await text(request));
     if (status === 'dies') request.socket.destroy();
     else if (status !== 'frozen') response.writeHead(status).end('from a server');
+  });
+  server.on('upgrade', (_, socket) => {
+    t.after(() => socket.destroy());
+    socket.on('error', () => {}).write(`HTTP/1.1 101 Switching Protocols\r\n${UPGRADE}`);
   });
   await once(server.listen(0, '127.0.0.1'), 'listening');
   t.after(() => server.close().closeAllConnections());
@@ -150,6 +156,23 @@ test('haproxy passes a publish on while other clients take all the room that it 
   backend.write('POST /v1/publish HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n1');
   match(String(await once(backend, 'data')), /^HTTP\/1.1 200/);
 });
+
+for (const program of PROXIES) {
+  test(`${program} takes a new publisher however many viewers come`, async (t) => {
+    const url = await startProxy(t, program, folder, [await standIn(t, 200)]);
+    const statuses = new Set<string>();
+    for (let i = 0; i < 900; i++) {
+      const viewer = createConnection(Number(new URL(url).port), '127.0.0.1');
+      t.after(() => viewer.destroy());
+      viewer.on('error', () => {}).write(`GET /v1/ws HTTP/1.1\r\nHost: a\r\n${UPGRADE}`);
+      const answer = await once(viewer, 'data', { signal: AbortSignal.timeout(30_000) });
+      const status = String(answer).slice(9, 12);
+      statuses.add(status);
+      if (status !== '101') viewer.destroy();
+    }
+    deepEqual([...statuses, await publish(url, '1')], ['101', '503', 200]);
+  });
+}
 
 test('haproxy answers a publish that is in flight while it is reloaded', async (t) => {
   const server = createServer(async (request, response) => {

@@ -108,7 +108,7 @@ export class Channel {
       case 'reset': {
         const missed = this.#atCursor();
         this.#begin(frame.epoch, frame.seq, frame.seq);
-        this.#reset(missed, frame.seq, frame.reason);
+        this.#reset(missed, frame.seq, frame.reason, frame.wait_ms);
         this.settle();
         break;
       }
@@ -161,12 +161,18 @@ export class Channel {
     return this.#subscribers.has(subscriber) && subscriber.isAhead(epoch, Math.max(seq, head) + 1);
   }
 
-  #reset(missed: Subscriber[], seq: number, reason: ResetReason): void {
+  #reset(missed: Subscriber[], seq: number, reason: ResetReason, waitMs?: number): void {
     const cursor = `${this.#stream.epoch}-${seq}`;
     for (const subscriber of missed) {
       if (!this.#subscribers.has(subscriber)) continue;
       subscriber.cursor = cursor;
-      notify(subscriber.options.onReset, { topic: this.#topic, seq, cursor, reason });
+      notify(subscriber.options.onReset, {
+        topic: this.#topic,
+        seq,
+        cursor,
+        reason,
+        ...(waitMs ? { waitMs } : {}),
+      });
     }
   }
 

@@ -244,7 +244,7 @@ export class Follower {
       },
       onReset: (reset) => {
         if (generation && reset.cursor === latest.cursor) this.#markUnreached(latest, generation);
-        this.#reset(reset);
+        this.#reset(reset, reconnectMs(this.#failures++) + (reset.waitMs ?? 0));
       },
       onError: this.#refused,
     });
@@ -314,7 +314,7 @@ export class Follower {
     }
   }
 
-  #reset(reset: Reset, waitMs?: number): void {
+  #reset(reset: Reset, waitMs: number): void {
     this.#startOver(waitMs);
     if (!this.#closed) notify(this.#options.onReset, reset);
   }

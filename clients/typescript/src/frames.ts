@@ -19,7 +19,7 @@ type Placed = { topic: string; epoch: string; seq: number; quiet_since?: string 
 export type TopicFrame =
   | ({ type: 'subscribed'; head: number } & Placed)
   | EventFrame
-  | ({ type: 'reset'; reason: ResetReason } & Placed)
+  | ({ type: 'reset'; reason: ResetReason; wait_ms?: number } & Placed)
   | ErrorFrame;
 
 export type ErrorFrame = {

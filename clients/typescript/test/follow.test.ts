@@ -338,3 +338,14 @@ test('with no cursor it is believed, since a fresh one is the very same', async 
   await serve(5);
   deepEqual(page, { loads: 1, state: 'live' });
 });
+
+test('after a reset it waits for the turn that the replica gave it', async (t) => {
+  const { socket, pass } = await loading(t, () => 5);
+  await pass();
+  socket.say(subscribed(5), { ...reset('e', 6), wait_ms: 1_500 }, UNSUBSCRIBED);
+  socket.requests();
+  await pass(1_499);
+  deepEqual(socket.requests(), []);
+  await pass(501);
+  deepEqual(socket.requests(), [subscribe()]);
+});

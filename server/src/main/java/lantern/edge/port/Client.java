@@ -216,7 +216,9 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     if (wire.channel().isOpen()) alarm = shard.loop.schedule(action, delay, unit);
   }
 
-  /** An alarm for a client that must have sent something by then. What it has sent is read first. */
+  /**
+   * An alarm for a client that must have sent something by then. What it has sent is read first.
+   */
   final void setDeadline(Runnable action, long delay, TimeUnit unit) {
     Runnable unlessUnread =
         () -> {

@@ -181,7 +181,7 @@ final class EventStream extends Subscriber {
   @Override
   public void send(Frame frame) {
     if (failed || (frame instanceof Frame.Failure failure && outlives(failure))) return;
-    var json = FrameJson.of(frame);
+    var json = jsonOf(frame);
     // While the id is still that of the frame before.
     announceIfLarge(json);
     switch (frame) {

@@ -1,6 +1,5 @@
 package lantern.edge.port;
 
-import lantern.edge.port.wire.Polls;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.edge.delivery.Delivery;
 import lantern.edge.delivery.Tally;
@@ -23,6 +23,7 @@ import lantern.edge.port.publishing.Publishes;
 import lantern.edge.port.publishing.Screen;
 import lantern.edge.port.wire.ClientWire;
 import lantern.edge.port.wire.Newcomer;
+import lantern.edge.port.wire.Polls;
 import lantern.edge.port.wire.SpillFile;
 import lantern.edge.port.wire.Tls;
 import lantern.edge.port.wire.Valve;
@@ -60,6 +61,7 @@ final class Shard {
   final Subscribers subscribers;
   final HeldInput heldInput;
   final Evictions evictions;
+  final ReloadTurns reloadTurns;
   final Freezes freezes = new Freezes(System.nanoTime());
 
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(Screen.PEEK_BYTES);
@@ -92,6 +94,8 @@ final class Shard {
     this.subscribers = new Subscribers(admission, parts.wallClock());
     this.heldInput = new HeldInput(limits.inputBytes());
     this.evictions = new Evictions(admission);
+    this.reloadTurns =
+        new ReloadTurns(() -> limits.shards() * replicasInCluster(), new SplittableRandom());
     this.writeBuffer =
         new WriteBuffer(limits.unsentBytes(), limits.spillBytes(), spill, this::execute);
     this.names = new TopicNames(parts.topology());
@@ -169,6 +173,12 @@ final class Shard {
     valve.pause();
     pipelines.addLast(valve);
     if (!woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
+  }
+
+  private int replicasInCluster() {
+    return parts.topology().regions().stream()
+        .mapToInt(it -> parts.topology().replicas(it).size())
+        .sum();
   }
 
   private void wake() {

@@ -1,5 +1,7 @@
 package lantern.edge.port;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -7,6 +9,7 @@ import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
 import lantern.edge.delivery.Session;
 import lantern.edge.port.limits.ClientAdmission;
@@ -71,6 +74,15 @@ abstract class Subscriber extends Client implements Outlet {
       refuse(refusal);
     }
     wire.flush();
+  }
+
+  final FrameJson jsonOf(Frame frame) {
+    var json = FrameJson.of(frame);
+    if (!(frame instanceof Frame.Reset reset)) return json;
+    long waitMillis = shard.reloadTurns.waitMillis(reset, System.nanoTime());
+    if (waitMillis == 0) return json;
+    String opening = new String(json.opening(), UTF_8) + ",\"wait_ms\":";
+    return new FrameJson(opening.getBytes(UTF_8), waitMillis, json.data());
   }
 
   /**

@@ -1,6 +1,5 @@
 package lantern.edge.port;
 
-import lantern.edge.port.protocol.TimedPings;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
@@ -41,6 +40,7 @@ import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.PresenceJson;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.TimedPings;
 import lantern.edge.port.wire.ClientWire;
 import lantern.edge.presence.RosterWatches;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +170,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
       if (rosters.takes(frame)) return;
     }
     if (pings != null && pings.replaces(frame)) return;
-    var json = FrameJson.of(frame);
+    var json = jsonOf(frame);
     announceIfLarge(json);
     put(json);
   }

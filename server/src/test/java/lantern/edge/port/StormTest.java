@@ -31,7 +31,10 @@ class StormTest {
 
   @Test
   @KnownBug("flood-delays-viewers")
-  @EnabledIfSystemProperty(named = "knownBugs", matches = "fail", disabledReason = "it shows a known bug, and takes all of a machine's time or ports")
+  @EnabledIfSystemProperty(
+      named = "knownBugs",
+      matches = "fail",
+      disabledReason = "it shows a known bug, and takes all of a machine's time or ports")
   void aViewerDoesNotWaitBehindAFloodOfPublishersSockets() throws Exception {
     try (var port = new Port(ONE_CORE, Transport.best())) {
       port.publisher = (_, _, _) -> {};

@@ -1,9 +1,5 @@
 package lantern.edge.port.publishing;
 
-import lantern.edge.delivery.ErrorCode;
-import lantern.edge.port.protocol.Refusal;
-import lantern.edge.port.protocol.HttpReply;
-import lantern.edge.port.protocol.FirstBytes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -13,10 +9,14 @@ import java.util.List;
 import lantern.base.access.Access;
 import lantern.base.cluster.Region;
 import lantern.base.fairness.RecentUse;
+import lantern.edge.delivery.ErrorCode;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.limits.Turnstile;
 import lantern.edge.port.limits.Turnstile.Toll;
+import lantern.edge.port.protocol.FirstBytes;
+import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.Opening;
+import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.wire.Newcomer;
 
 /**
