@@ -19,6 +19,8 @@ export interface LanternEvent<T = unknown> extends Position {
 export interface Reset extends Position {
   /** Only `follow` gives `new_generation`: the outbox's database may have lost history. */
   readonly reason: ResetReason | 'new_generation';
+  /** If the topic has many viewers: how long to wait before reloading, to spare your backend. */
+  readonly waitMs?: number;
 }
 
 /** `live` means caught up, on a replica within a second of the home, as a recent round trip shows. */
