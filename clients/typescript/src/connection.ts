@@ -1,6 +1,6 @@
 import { Addresses } from './addresses.ts';
 import { reconnectMs, STABLE_MS } from './backoff.ts';
-import { steadyMs } from './clock.ts';
+import { now, steadyMs } from './clock.ts';
 import { diagnose } from './diagnosis.ts';
 import { LanternError } from './error.ts';
 import type { Frame, Request } from './frames.ts';
@@ -88,6 +88,8 @@ export class Connection {
   #renewal: Promise<void> | undefined;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #heartbeatS = VISIBLE_HEARTBEAT_S;
+  /** When it dialled, or sent its first token. */
+  #greetedAt = now();
   #connectedAtMs = 0;
   #failures = 0;
 
@@ -169,7 +171,7 @@ export class Connection {
       const token = await this.#tokens.get();
       if (this.#state === 'closed') return;
       this.#heartbeatS = this.#wantedHeartbeatS();
-      const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}`;
+      const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1`;
       this.#attach(new this.#Socket(url), token);
     } catch (error) {
       this.drop(
@@ -181,10 +183,12 @@ export class Connection {
   #attach(socket: Socket, token: string | undefined): void {
     this.#socket = socket;
     this.#token = token;
+    this.#greetedAt = now();
     this.#watchdog.start();
     socket.addEventListener('open', () => {
       if (socket !== this.#socket) return;
       this.#isOpen = true;
+      if (token !== undefined) this.#greetedAt = now();
       this.#sendToken(this.#token);
       const seal = [...this.#seals.values()].join();
       this.send({ type: 'heartbeat', seconds: this.#heartbeatS, seal });
@@ -226,7 +230,7 @@ export class Connection {
   #connected(): void {
     this.#connectedAtMs = steadyMs();
     this.#watchdog.expect(this.#heartbeatS);
-    this.lease.start();
+    this.lease.start(this.#greetedAt);
     this.#enter('connected');
     this.#adjustHeartbeat();
   }
@@ -239,6 +243,7 @@ export class Connection {
     }
     if (this.#state === 'connected') {
       this.#watchdog.expect(this.#heartbeatS, frame.type === 'ping' ? frame.next_bytes : 0);
+      if (frame.type === 'ping' && typeof frame.at_ms === 'number') this.lease.pinged(frame.at_ms);
       if (this.#tokens.due) this.#renew();
     }
     if (frame.type === 'authed') {
