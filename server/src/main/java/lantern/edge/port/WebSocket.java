@@ -40,6 +40,7 @@ import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.PresenceJson;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.TimedPings;
 import lantern.edge.port.wire.ClientWire;
 import lantern.edge.presence.RosterWatches;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   /** Null until its first join. */
   private @Nullable RosterWatches rosters;
 
+  private @Nullable TimedPings pings;
   private @Nullable Fragments unfinished;
 
   /** Of the requests read since none was waiting. */
@@ -107,12 +109,13 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   }
 
   @Override
-  void begin(HttpRequest request, Query query, Session session) {
+  void begin(HttpRequest request, Query query, Session session) throws Refusal {
+    if (query.isOn("clock")) pings = new TimedPings(System.nanoTime());
     if (!shard.parts.access().isOn()) {
       authenticated = admit(Verdict.ANYONE, session);
       return;
     }
-    setAlarm(() -> refuse(noToken()), AUTH_WITHIN_SECONDS, SECONDS);
+    setDeadline(() -> refuse(noToken()), AUTH_WITHIN_SECONDS, SECONDS);
     HttpConnection.bearerToken(request).ifPresent(token -> authenticate(token, session));
   }
 
@@ -166,7 +169,8 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
       if (frame instanceof Frame.Authed) rosters.attendee.become(PresenceJson.person(sub, grant));
       if (rosters.takes(frame)) return;
     }
-    var json = FrameJson.of(frame);
+    if (pings != null && pings.replaces(frame)) return;
+    var json = jsonOf(frame);
     announceIfLarge(json);
     put(json);
   }
@@ -179,6 +183,10 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   @Override
   public boolean flush() {
+    if (pings != null && !closing && pings.takeDue(System.nanoTime())) {
+      putHeader(FINAL_TEXT, pings.length());
+      pings.writeTo(wire);
+    }
     boolean flushed = super.flush();
     if (waitingBytes > 0 && waitingRequests() == 0) {
       waitingBytes = 0;
