@@ -10,7 +10,10 @@ test('takes the addresses in turn, with random waits that grow to 10 s', async (
   for (let i = 0; i < 20; i++) (await accepted()).hangUp(1013);
   deepEqual(
     new Set(sockets.map(({ url }) => url)),
-    new Set(['ws://a/v1/ws?heartbeat=2&clock=1', 'wss://b/lantern/v1/ws?heartbeat=2&clock=1']),
+    new Set([
+      'ws://a/v1/ws?heartbeat=2&clock=1&movable=1',
+      'wss://b/lantern/v1/ws?heartbeat=2&clock=1&movable=1',
+    ]),
   );
   const waits = sockets.slice(1).map((socket, i) => {
     notEqual(socket.url, sockets[i]?.url);

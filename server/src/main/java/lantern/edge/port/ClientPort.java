@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -209,6 +210,28 @@ public final class ClientPort implements AutoCloseable {
     long ticksPerSecond = Duration.ofSeconds(1).dividedBy(Delivery.TICK);
     admission.dismissalsPerTick =
         () -> Math.ceilDiv(perSecond.getAsInt(), ticksPerSecond * limits.shards());
+  }
+
+  /**
+   * From now on, sends some viewers away after the region's trouble has left it too many.
+   *
+   * @param mean see {@link Spreading}; called on the port's threads, so it must not block
+   */
+  public void spreadViewers(Supplier<OptionalLong> mean) {
+    var spreading = new Spreading();
+    var random = new SplittableRandom();
+    Runnable review =
+        () -> {
+          for (long left = spreading.toSendAway(viewers(), mean.get()); left > 0; left--) {
+            Shard shard = shards.get(random.nextInt(limits.shards()));
+            shard.loop.execute(() -> shard.subscribers.move(1));
+          }
+        };
+    loops.scheduleWithFixedDelay(review, 1, 1, SECONDS);
+  }
+
+  public long viewers() {
+    return admission.subscribers.get();
   }
 
   /** A moment before which most subscribers of every thread lack nothing, if there are any. */

@@ -28,6 +28,7 @@ abstract class Subscriber extends Client implements Outlet {
   private static final int LARGE_EVENT_BYTES = 8 * 1024;
 
   private boolean watchesSilence;
+  private boolean isMovable;
   private long expiresAtEpochMillis = Long.MAX_VALUE;
 
   /** Null until it is admitted, and again once it has been sent away. */
@@ -67,6 +68,7 @@ abstract class Subscriber extends Client implements Outlet {
     wire.onDrained(this::drained);
     try {
       Query query = Query.of(request.uri());
+      isMovable = query.isOn("movable");
       Optional<String> heartbeat = query.single("heartbeat");
       if (heartbeat.isPresent()) setHeartbeat(Query.heartbeatSeconds(heartbeat.get()), opened);
       begin(request, query, opened);
@@ -91,6 +93,10 @@ abstract class Subscriber extends Client implements Outlet {
    */
   final void announceIfLarge(FrameJson json) {
     if (watchesSilence && json.length() > LARGE_EVENT_BYTES) put(FrameJson.announcing(json));
+  }
+
+  final boolean isMovable() {
+    return isMovable;
   }
 
   final void setHeartbeat(int seconds, Session session) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
 import lantern.base.access.Verdict;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.protocol.Refusal;
@@ -56,9 +57,17 @@ final class Subscribers {
   /** Sends away that many, but only a part at a time, since the rest may then be served in time. */
   void dismissSome(long atMost) {
     long count = Math.min(atMost, Math.ceilDiv(members.size(), DISMISS_ONE_IN));
-    for (Subscriber member :
-        members.stream().filter(it -> it.session() != null).limit(count).toList()) {
-      member.dismiss(admission.count(ClientAdmission.Reason.BEHIND));
+    dismiss(members.stream(), count, ClientAdmission.Reason.BEHIND);
+  }
+
+  /** Sends away that many of those who have said that they can move. */
+  void move(long count) {
+    dismiss(members.stream().filter(Subscriber::isMovable), count, ClientAdmission.Reason.UNEVEN);
+  }
+
+  private void dismiss(Stream<Subscriber> among, long count, ClientAdmission.Reason reason) {
+    for (Subscriber member : among.filter(it -> it.session() != null).limit(count).toList()) {
+      member.dismiss(admission.count(reason));
     }
   }
 

@@ -162,7 +162,7 @@ abstract sealed class LanternSession extends ViewerSession {
 
     @Override
     List<ChannelHandler> codecs() {
-      return webSocket("/v1/ws?clock=1&heartbeat=" + heartbeatS(), null);
+      return webSocket("/v1/ws?clock=1&movable=1&heartbeat=" + heartbeatS(), null);
     }
 
     @Override

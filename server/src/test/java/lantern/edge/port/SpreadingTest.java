@@ -1,0 +1,64 @@
+package lantern.edge.port;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SpreadingTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void aSmallRegionEvensOutWithinAMinute() {
+    long[] viewers = {345, 255, 0};
+    play(viewers, 60, _ -> random.nextInt(3));
+    assertTrue(viewers[2] >= 120, Arrays.toString(viewers));
+  }
+
+  @Test
+  void aNewReplicaAmongFortyGetsViewersFromABalancerThatPrefersIt() {
+    long[] viewers = new long[40];
+    Arrays.fill(viewers, 1, 40, 11_000);
+    play(viewers, 300, _ -> 0);
+    assertTrue(viewers[0] >= 5500, Arrays.toString(viewers));
+  }
+
+  @Test
+  void viewersWhoOnlyComeBackAreSoonLeftAlone() {
+    assertEquals(4 * 5 * 50, play(new long[] {9000, 0, 0}, 3600, from -> from));
+  }
+
+  @Test
+  void nobodyIsMovedInTroubleOrForChoosingThisReplica() {
+    var spreading = new Spreading();
+    for (int second = 0; second < 100; second++) {
+      var mean = second % 10 == 0 ? OptionalLong.empty() : OptionalLong.of(100);
+      assertEquals(0, spreading.toSendAway(300, mean));
+    }
+    spreading.toSendAway(0, OptionalLong.empty());
+    for (int second = 0; second < 100; second++)
+      assertEquals(0, spreading.toSendAway(300, OptionalLong.of(100)));
+  }
+
+  /** Returns how many were moved, from the end of some trouble. */
+  private static long play(long[] viewers, int seconds, IntUnaryOperator balancer) {
+    var replicas = Stream.generate(Spreading::new).limit(viewers.length).toList();
+    var mean = OptionalLong.of(Arrays.stream(viewers).sum() / viewers.length);
+    long moved = 0;
+    for (int second = 0; second <= seconds; second++) {
+      for (int i = 0; i < viewers.length; i++) {
+        long count =
+            replicas.get(i).toSendAway(viewers[i], second == 0 ? OptionalLong.empty() : mean);
+        moved += count;
+        viewers[i] -= count;
+        for (; count > 0; count--) viewers[balancer.applyAsInt(i)]++;
+      }
+    }
+    return moved;
+  }
+}
