@@ -171,7 +171,7 @@ export class Connection {
       const token = await this.#tokens.get();
       if (this.#state === 'closed') return;
       this.#heartbeatS = this.#wantedHeartbeatS();
-      const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1`;
+      const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1`;
       this.#attach(new this.#Socket(url), token);
     } catch (error) {
       this.drop(
