@@ -317,6 +317,15 @@ public final class Replica {
     health.watchViewers(servedAsOfNanos);
   }
 
+  public void countViewers(LongSupplier count) {
+    health.countViewers(count);
+  }
+
+  /** See {@link Health#meanViewers}. */
+  public OptionalLong meanViewers() {
+    return health.meanViewers();
+  }
+
   /** How many viewers it should send away in each second, because it cannot keep up. */
   public int dismissalsPerSecond() {
     int forLag = health.dismissalsPerSecond();
