@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -227,6 +228,12 @@ final class RunningReplica implements PublishService, Freshness, Controls {
 
   void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
     core.execute(_ -> replica.watchViewers(servedAsOfNanos));
+  }
+
+  /** Tells the region this replica's count, and returns where any thread can read the mean. */
+  Supplier<OptionalLong> compareViewers(LongSupplier count) {
+    core.execute(_ -> replica.countViewers(count));
+    return replica::meanViewers;
   }
 
   int dismissalsPerSecond() {

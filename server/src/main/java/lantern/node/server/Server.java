@@ -102,6 +102,7 @@ public final class Server {
                 meters),
             HeapPlan.ofThisReplica());
     replica.watchViewers(gateway::mostServedAsOfNanos);
+    gateway.spreadViewers(replica.compareViewers(gateway::viewers));
     gateway.dismissSubscribersAt(replica::dismissalsPerSecond);
     gateways =
         new GatewayThreads(
