@@ -141,10 +141,8 @@ public sealed interface SliceReply extends SliceMessage {
       case GiveSeals(SealAnswer answer) -> answer.write(out.number(7));
       case Slice(TopicDigest topic, long firstSeq, Part part) ->
           parts.write(part, SliceMessage.write(topic, out.number(0)).number(firstSeq));
-      case Head(TopicDigest topic, long seq, Epoch quietSince) -> {
-        SliceMessage.write(topic, out.number(1)).number(seq);
-        if (!quietSince.equals(Epoch.NONE)) out.int64(quietSince.value());
-      }
+      case Head(TopicDigest topic, long seq, Epoch quietSince) ->
+          SliceMessage.write(topic, out.number(1)).number(seq).int64(quietSince.value());
       case NoHead(TopicDigest topic) -> SliceMessage.write(topic, out.number(2));
       case Position(
               LaneId lane,
