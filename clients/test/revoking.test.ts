@@ -5,7 +5,7 @@ import { join } from 'node:path';
 import { after, before, test } from 'node:test';
 import { Publisher } from 'lantern-client';
 import { answers, Cluster, LAUNCHER, ROOT, until } from './cluster.ts';
-import { RawSocket, tokenOf } from './people.ts';
+import { RawSocket, runExample, tokenOf } from './people.ts';
 import { output } from './programs.ts';
 import { render } from './react.ts';
 
