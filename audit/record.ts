@@ -140,6 +140,8 @@ export const PROBED = [
   'new-epoch',
   'cluster-name',
   'small-packets',
+  'revoked',
+  'rosters',
   'staging',
 ] as const;
 export type ProbedPromise = (typeof PROBED)[number];

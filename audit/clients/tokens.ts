@@ -4,11 +4,11 @@ import { createHmac, randomBytes } from 'node:crypto';
 process.env.AUDIT_SECRET ??= randomBytes(32).toString('hex');
 export const SECRET = process.env.AUDIT_SECRET;
 
-export function sign(lantern: object, lifeSeconds: number, secret = SECRET): string {
+export function sign(lantern: object, lifeSeconds: number, secret = SECRET, more = {}): string {
   const exp = Math.floor(Date.now() / 1000) + lifeSeconds;
   const signed = [
     { alg: 'HS256', typ: 'JWT' },
-    { exp, lantern },
+    { exp, lantern, ...more },
   ]
     .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))
     .join('.');

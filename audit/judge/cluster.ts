@@ -108,5 +108,7 @@ export const CLUSTER_CHECKS: Check[] = [
   probed('new-epoch', 'a home that loses its history changes epoch, and every region resets'),
   probed('cluster-name', 'a process refuses a peer of another cluster, and both say so'),
   probed('small-packets', 'feeds stay on UDP where packets are of 1,280 bytes at most'),
+  probed('revoked', 'a revoked user is out everywhere within 1 s plus the lag, and stays out'),
+  probed('rosters', 'rosters are right within 10 s of a change, and keep a lost tab for 30 s'),
   probed('staging', 'the audit put on the load and the faults that it meant to'),
 ];

@@ -8,6 +8,7 @@ import { playFaults } from './faults.ts';
 import { playGateways } from './gateways.ts';
 import { playIdle } from './idle.ts';
 import { playLinks } from './links.ts';
+import { playPeople } from './people.ts';
 import { playPressure } from './pressure.ts';
 import { playRepair } from './repair.ts';
 import { playRestore, RESTORED_HOME } from './restore.ts';
@@ -118,6 +119,14 @@ export const PARTS = {
     blueprint: { ...USUAL, heapMib: 128 },
     play: playIdle,
   },
+  people: {
+    settings: {
+      ...settings({ lisbon: 3, sydney: 3 }),
+      gateways: gateways({ lisbon: 1, sydney: 1 }),
+    },
+    blueprint: { ...USUAL, hasExactClocks: true },
+    play: playPeople,
+  },
   upkeep: {
     settings: settings({ lisbon: 5, sydney: 1 }),
     blueprint: { ...USUAL, hasTls: true, links: 'named', hasExactClocks: true },
@@ -131,7 +140,7 @@ export type PartName = keyof typeof PARTS;
 export const SCHEDULE: PartName[][][] = [
   [
     ['faults', 'expiry'],
-    ['upkeep', 'restore'],
+    ['upkeep', 'restore', 'people'],
     ['links', 'gateways', 'idle'],
     ['pressure', 'pressure-tls', 'repair'],
   ],

@@ -254,6 +254,8 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   'new-epoch': wrongProbe('new-epoch'),
   'cluster-name': wrongProbe('cluster-name'),
   'small-packets': wrongProbe('small-packets'),
+  revoked: wrongProbe('revoked'),
+  rosters: wrongProbe('rosters'),
   staging: wrongProbe('staging'),
 };
 
