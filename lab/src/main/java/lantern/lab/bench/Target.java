@@ -110,10 +110,12 @@ final class Target {
     Mint mint =
         Mint.of(auth).orElseThrow(() -> new ConfigException("this cluster needs a --token"));
     long tomorrow = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
-    // Expiries differ so that tokens do, and a server gains nothing by remembering one.
+    // Each has a user of its own, so a server gains nothing by remembering one.
     return () -> {
-      long expiresAt = tomorrow + 1000L * ThreadLocalRandom.current().nextInt(10_000_000);
-      return mint.token(new Grant(List.of("*"), List.of("*"), false, expiresAt));
+      String user = Long.toHexString(ThreadLocalRandom.current().nextLong());
+      return mint.token(
+          new Grant(List.of("*"), List.of("*"), false, tomorrow),
+          Map.of("sub", user, "iat", Instant.now().getEpochSecond()));
     };
   }
 

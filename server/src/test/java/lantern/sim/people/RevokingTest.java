@@ -116,18 +116,18 @@ class RevokingTest {
   }
 
   @Test
-void aProcessThatMissesNoticesStillEndsTheirConnections() {
-var gateway = world.gateways.getLast();
-var revoked = Stream.of(ANA, STOLEN).map(id -> revoker.hold(id, List.of(gateway))).toList();
-revoker.requireSettled();
-var heal = world.runFor(ofSeconds(2)).cut(List.of(gateway), world.machines);
-revokeBoth();
-world.runFor(ofSeconds(60));
-heal.run();
-world.runUntil("they are out", () -> revoked.stream().allMatch(TokenHolder::isOut));
-}
+  void aProcessThatMissesNoticesStillEndsTheirConnections() {
+    var gateway = world.gateways.getLast();
+    var revoked = Stream.of(ANA, STOLEN).map(id -> revoker.hold(id, List.of(gateway))).toList();
+    revoker.requireSettled();
+    var heal = world.runFor(ofSeconds(2)).cut(List.of(gateway), world.machines);
+    revokeBoth();
+    world.runFor(ofSeconds(60));
+    heal.run();
+    world.runUntil("they are out", () -> revoked.stream().allMatch(TokenHolder::isOut));
+  }
 
-@Test
+  @Test
   void aTableThatOverflowsForgetsNothing() {
     revoker.recentBytes = 200;
     everywhere(token("cy", null, 100));
