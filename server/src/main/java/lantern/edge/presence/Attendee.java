@@ -76,6 +76,13 @@ public final class Attendee {
     this.heardNanos = this.probedNanos = presence.nowNanos();
   }
 
+  /** The hidden topic that carries a room's rosters. */
+  public static Topic rosterOf(Topic room) {
+    var hex = HexFormat.of();
+    String path = "room/" + hex.toHexDigits(room.digestHigh()) + hex.toHexDigits(room.digestLow());
+    return Topic.hidden(room.project(), path).orElseThrow();
+  }
+
   /** Enters, or replaces its state. The token must cover the topic. Both texts are JSON. */
   public void join(Topic topic, String id, String state) {
     Joined room = find(it -> it.topic.equals(topic));
@@ -198,10 +205,7 @@ public final class Attendee {
       connection.refuseJoin(topic.name(), ErrorCode.TOO_MANY_TOPICS, message);
       return null;
     }
-    var hex = HexFormat.of();
-    String path =
-        "room/" + hex.toHexDigits(topic.digestHigh()) + hex.toHexDigits(topic.digestLow());
-    var room = new Joined(topic, Topic.hidden(topic.project(), path).orElseThrow());
+    var room = new Joined(topic, rosterOf(topic));
     rooms.add(room);
     presence.attendees.add(this);
     connection.watch(room.roster);

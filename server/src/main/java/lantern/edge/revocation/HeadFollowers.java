@@ -47,6 +47,10 @@ final class HeadFollowers {
       return stage;
     }
 
+    boolean isInEpochOlderThan(long wallMillis) {
+      return head != null && !head.epoch().isDatedAfter(wallMillis);
+    }
+
     /** The sink may be called before this returns. */
     void open() {
       if (stage == Stage.CLOSED || !topics.fetch(topic, () -> post(this::open))) return;

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
 import lantern.base.access.RevocationKey.Claim;
+import lantern.base.access.TokenId;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Freshness.Standing;
 import lantern.edge.delivery.Certainty;
@@ -104,6 +105,12 @@ final class HomeRevocations {
   /** Once true, it stays so: the home's reported lag covers any later trouble. */
   boolean isKnown() {
     return isKnown;
+  }
+
+  /** Its history is older than the token, so it has forgotten no revocation of it. */
+  boolean remembersAllOf(TokenId token) {
+    long issuedMillis = token.issuedAtSeconds() * 1000;
+    return isKnown && followed.stream().allMatch(it -> it.isInEpochOlderThan(issuedMillis));
   }
 
   boolean isBeingFetched() {

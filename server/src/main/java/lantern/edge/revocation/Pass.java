@@ -39,7 +39,7 @@ public abstract class Pass {
     for (KeyInUse one : keys) {
       for (var lookup : one.lookups) if (lookup.leavesUnknown(home)) return false;
     }
-    return !id.isRevocable() || revocations.knows(home);
+    return !id.isRevocable() || revocations.knows(home, id);
   }
 
   final boolean awaitsLookup() {

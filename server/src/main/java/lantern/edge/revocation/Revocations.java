@@ -126,8 +126,8 @@ public final class Revocations {
     return inUse.values();
   }
 
-  boolean knows(Region home) {
-    return hasSecondOpinion && isKnown(home);
+  boolean knows(Region home, TokenId token) {
+    return isKnown(home) && !needsSecondOpinion(token);
   }
 
   void take(Revocation notice) {
@@ -182,19 +182,20 @@ public final class Revocations {
   private boolean mustWait(Pass pass) {
     return pass.id.isRevocable()
         && !pass.isRevoked()
-        && (isStarting || pass.awaitsLookup())
+        && (isStarting || needsSecondOpinion(pass.id) || pass.awaitsLookup())
         && nowNanos - pass.waitsUntilNanos < 0;
   }
 
   private void takeNews() {
     heads.takeNews();
     for (var home : homes.values()) home.actOnGaps();
-    if (isStarting) {
-      hasSecondOpinion = hasSecondOpinion || findsSecondOpinion();
-      isStarting =
-          !hasSecondOpinion || homes.values().stream().anyMatch(HomeRevocations::isBeingFetched);
-    }
+    hasSecondOpinion = hasSecondOpinion || findsSecondOpinion();
+    isStarting = isStarting && homes.values().stream().anyMatch(HomeRevocations::isBeingFetched);
     for (Pass pass; (pass = voided.poll()) != null; ) if (pass.isOpen) pass.revoked();
+  }
+
+  private boolean needsSecondOpinion(TokenId token) {
+    return !hasSecondOpinion && homes.values().stream().noneMatch(it -> it.remembersAllOf(token));
   }
 
   private boolean findsSecondOpinion() {

@@ -93,13 +93,28 @@ class RevokingTest {
     var revoked = everywhere(ANA, STOLEN);
     var other = everywhere(token("cy", null, 100));
     world.judge.excuseLoss(world.in(0).getFirst().region);
-    world.in(0).forEach(Machine::wipe);
+    world.in(0).forEach(it -> it.wipe().wallBehindMillis = -400_000);
     world.gateways.getFirst().kill(true);
 
     world.settle().runFor(ofSeconds(3));
     revoker.requireSettled();
     assertEquals(0, uses(revoked));
     assertTrue(other.stream().allMatch(TokenHolder::hasEveryTopic));
+  }
+
+  @Test
+  void aRebuiltHomeThatIsAloneServesNewerTokensWithoutWaiting() {
+    var home = world.in(0);
+    world.isolate(home);
+    world.judge.excuseLoss(home.getFirst().region);
+    home.forEach(it -> it.wipe().wallBehindMillis = -400_000);
+    home.forEach(Machine::start);
+    var older = revoker.hold(ANA, home);
+    var newer = revoker.hold(token("ana", null, 500), home);
+    world.runUntil("a newer token is served", () -> newer.uses > 0);
+    world.runFor(ofSeconds(4));
+    assertEquals(0, older.uses);
+    world.runUntil("a lasting cut shuts nobody out", () -> older.uses > 0);
   }
 
   @Test
@@ -132,6 +147,7 @@ class RevokingTest {
     revoker.recentBytes = 200;
     everywhere(token("cy", null, 100));
     revoker.requireSettled();
+    world.runFor(ofSeconds(2));
     revokeBoth();
     for (int i = 0; i < 3; i++) {
       revoker.insist(

@@ -14,6 +14,7 @@ import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
+import lantern.edge.presence.Attendee;
 import lantern.sim.Gathering;
 import lantern.sim.Guest;
 import lantern.sim.Settings;
@@ -94,11 +95,13 @@ class RostersTest {
 
   @Test
   void anElectionTakesNobodyOffARoster() {
-    var guests = world.gateways.stream().map(it -> gathering.join(room, List.of(it))).toList();
+    var leader = world.leaders(Attendee.rosterOf(room).lane(world.topology)).getFirst();
+    var others = world.hosts().stream().filter(it -> !it.equals(leader));
+    var guests = others.map(it -> gathering.join(room, List.of(it))).toList();
     gathering.requireRightWithin(AFTER_A_CHANGE);
-    world.leaders(room.lane(world.topology)).getFirst().kill();
+    leader.kill();
     guests.getFirst().changeState();
-    world.time.run(ofSeconds(20).toNanos(), () -> guests.getFirst().count != 2);
+    world.time.run(ofSeconds(20).toNanos(), () -> guests.getFirst().count != guests.size());
     gathering.requireRightWithin(Duration.ZERO);
   }
 
@@ -106,7 +109,7 @@ class RostersTest {
   void aNewcomerIsNotShownThoseWhoWentWithTheLastLeader() {
     try (var lasting = World.running(Settings.of(3), 1)) {
       var all = new Gathering(lasting);
-      var leader = lasting.leaders(room.lane(lasting.topology)).getFirst();
+      var leader = lasting.leaders(Attendee.rosterOf(room).lane(lasting.topology)).getFirst();
       var ghost = all.join(room, List.of(leader));
       all.requireRightWithin(AFTER_A_CHANGE);
       ghost.vanish(true);
