@@ -149,7 +149,6 @@ final class HomeRevocations {
   void settle(Standing standing) {
     if (!isKnown || (hasGap && !Certainty.covers(standing, gapNanos))) return;
     hasGap = false;
-    if (Revocations.DESIGN.equals("heads")) return;
     while (!opened.isEmpty() && Certainty.covers(standing, opened.getFirst().openedNanos)) {
       opened.getFirst().close();
     }

@@ -34,9 +34,6 @@ public final class Revocations {
   /** A home that has yet to be heard looks cut off, so that is believed only after this long. */
   private static final long ALONE_NANOS = SECONDS.toNanos(5);
 
-  /** For one comparison: "heads" watches every key in every home, and "none" heeds nothing. */
-  static final String DESIGN = System.getProperty("lantern.revoking", "table");
-
   final HeadFollowers heads;
   final RecentRevocations recent;
   final RevocationMeters meters;
@@ -87,7 +84,7 @@ public final class Revocations {
   public Pass guard(TokenId id, Session session, Runnable onRevoked) {
     session.awaitClearance();
     var pass =
-        new Pass(this, DESIGN.equals("none") ? TokenId.NONE : id, PATIENCE_NANOS) {
+        new Pass(this, id, PATIENCE_NANOS) {
           @Override
           void judged() {
             session.clear(this::knows);
@@ -173,7 +170,7 @@ public final class Revocations {
     var user = inUse.computeIfAbsent(key, KeyInUse::new);
     user.before = Math.max(user.before, recent.before(key));
     if (time >= user.coveredFrom) return user;
-    if (!DESIGN.equals("heads") && recent.isCompleteFor(key.claim(), time)) {
+    if (recent.isCompleteFor(key.claim(), time)) {
       user.coveredFrom = time;
     } else {
       user.coveredFrom = 0;
