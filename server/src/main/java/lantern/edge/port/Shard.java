@@ -205,7 +205,8 @@ final class Shard {
     long nowNanos = System.nanoTime();
     subscribers.rejectExpired();
     revocations.work(nowNanos);
-    presence.work(nowNanos);
+    // A replica that is stopping waits until it has no publish in hand, and notes are publishes.
+    if (admission.takesPublishes()) presence.work(nowNanos);
     boolean more = delivery.work(nowNanos);
     if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
     lobby.work(Polls.areBehind(), nowNanos);
