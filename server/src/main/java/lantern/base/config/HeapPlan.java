@@ -68,7 +68,7 @@ public final class HeapPlan {
     /** The topics that gateways and other columns watch here. */
     WATCHED_TOPICS(60, 0, UNCAPPED),
     /** Their reads that wait, and their pages that are not yet sent. */
-    SERVED_READS(30, 0, UNCAPPED),
+    SERVED_READS(34, 0, UNCAPPED),
 
     /** The newest revocations, which spare most tokens a lookup. */
     REVOCATIONS(1, 1, 48),
