@@ -33,6 +33,7 @@ public final class Delivery {
   final Counts counts = new Counts();
 
   final TopicFeeds feeds;
+  final LatestValues values;
 
   /** For each session, its subscriptions that have something to send. */
   final LinkedQueues<Subscription> due = new LinkedQueues<>();
@@ -84,8 +85,9 @@ public final class Delivery {
     this.topics = topics;
     this.lines = new Lines(counts, wake);
     this.inbox = new Inbox(wake);
-    this.tails = new Tails(tailsBytes);
-    this.feeds = new TopicFeeds(topics, freshness, inbox, tails);
+    this.tails = new Tails(tailsBytes * 7 / 8);
+    this.values = new LatestValues(tailsBytes / 8);
+    this.feeds = new TopicFeeds(topics, freshness, inbox, tails, values);
     this.narrowReplays = new Replays(topics, inbox, replayBytes * 3 / 4);
     this.broadReplays = new Replays(topics, inbox, replayBytes / 4);
     this.nowNanos = nowNanos;
@@ -194,6 +196,7 @@ public final class Delivery {
     boolean idle = lines.areEmpty() && !isLingering() && roundsOwed == 0;
     if (idle || ticks == 0) tails.age(idle, liveWaitNanos, nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
+    values.tick(nowNanos);
     postponed.forEach(Subscription::retry);
     postponed.clear();
     ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));

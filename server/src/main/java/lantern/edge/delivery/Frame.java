@@ -22,6 +22,50 @@ public sealed interface Frame {
   /** Events were missed for good. The next one follows {@code at}. */
   record Reset(Topic topic, Cursor at, Reason reason, Epoch quietSince) implements Frame {}
 
+  /** The answer to a watch. */
+  record Watching(Topic topic, Cursor head) implements Frame {}
+
+  /** All that a watcher needs to know of a topic, as of one of its numbers. */
+  sealed interface Latest extends Frame {
+    Topic topic();
+
+    Cursor at();
+  }
+
+  record NoValue(Topic topic, Cursor at, Absence reason) implements Latest {}
+
+  /** An event, which its watchers share. */
+  final class Value implements Latest {
+    private final Epoch epoch;
+    private final TopicEvent event;
+    private byte @Nullable [] opening;
+
+    Value(Epoch epoch, TopicEvent event) {
+      this.epoch = epoch;
+      this.event = event;
+    }
+
+    @Override
+    public Topic topic() {
+      return event.topic();
+    }
+
+    @Override
+    public Cursor at() {
+      return new Cursor(epoch, event.seq());
+    }
+
+    public byte[] data() {
+      return event.data();
+    }
+
+    /** The text before its data, encoded for the first watcher to ask. */
+    public byte[] opening(Function<Value, byte[]> encoder) {
+      if (opening == null) opening = encoder.apply(this);
+      return opening;
+    }
+  }
+
   record Unsubscribed(String topic) implements Frame {
     /** Every page unsubscribes from no topic every few seconds, to prove that it keeps up. */
     public static final Unsubscribed ROUND_TRIP = new Unsubscribed("");
@@ -78,6 +122,13 @@ public sealed interface Frame {
   enum Reason {
     EXPIRED,
     UNKNOWN_CURSOR,
+    REQUESTED
+  }
+
+  /** Why a topic has no value. */
+  enum Absence {
+    UNUSED,
+    EXPIRED,
     REQUESTED
   }
 

@@ -19,6 +19,7 @@ final class HeldAnswers {
   boolean offer(Frame frame) {
     boolean mayWait =
         frame instanceof Frame.Authed
+            || frame instanceof Frame.Watching
             || (frame instanceof Frame.Subscribed it && it.at().seq() <= it.head());
     return mayWait && frames.size() < MAX_FRAMES && frames.add(frame);
   }

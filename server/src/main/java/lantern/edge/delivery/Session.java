@@ -281,8 +281,12 @@ public final class Session extends Bag.Member {
     outlet.timeLiveEvents(delivery.noteLiveWait(first), events);
   }
 
-  void deliver(Frame.Published frame) {
-    delivery.counts.addDelivery(frame.data().length);
+  long nowNanos() {
+    return delivery.nowNanos();
+  }
+
+  void deliver(Frame frame, byte[] data) {
+    delivery.counts.addDelivery(data.length);
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
   }

@@ -29,6 +29,21 @@ public sealed interface Start {
   /** Text that breaks {@link #RULE}. */
   record Malformed() implements Start {}
 
+  /** As many of the last events as can still be read, up to this count. */
+  record Last(int count) implements Start {
+    static final int MOST = 1000;
+  }
+
+  /**
+   * A watch: only ever the newest event.
+   *
+   * @param held what the client has, if that is a cursor
+   */
+  record Newest(Start held, Pace pace) implements Start {}
+
+  /** A request with some other mistake than its cursor. */
+  record Mistaken(String advice) implements Start {}
+
   /** The cursor that this stands for on a topic with that head. */
   default Cursor on(Topic topic, Cursor head) {
     return switch (this) {
@@ -37,8 +52,27 @@ public sealed interface Start {
       case Unplaced _ -> head.seq() == 0 ? head : new Cursor(Epoch.NONE, 0);
       case After(Cursor cursor) -> cursor;
       case Given(Cursor cursor) -> cursor.renamedFor(topic);
-      case Malformed _ -> throw new IllegalStateException("a malformed cursor is refused first");
+      case Last(int count) -> new Cursor(head.epoch(), Math.max(0, head.seq() - count));
+      case Newest(Start held, _) when held instanceof Given || held instanceof After ->
+          held.on(topic, head);
+      case Newest _ -> new Cursor(head.epoch(), ValueWatch.NOTHING_HELD);
+      case Malformed _, Mistaken _ -> throw new IllegalStateException("a mistake is refused first");
     };
+  }
+
+  /** With a client's {@code last}, which a cursor overrides. */
+  default Start orLast(String count) {
+    if (count.equals("0")) return this;
+    if (!count.matches("[0-9]{1,4}") || Integer.parseInt(count) > Last.MOST) {
+      return new Mistaken("last is a whole number of events, up to 1000");
+    }
+    return this instanceof Latest ? new Last(Integer.parseInt(count)) : this;
+  }
+
+  /** A watch by a client that holds this cursor. */
+  default Start watchedEvery(String millis) {
+    if (this instanceof Malformed) return this;
+    return Pace.parse(millis).<Start>map(it -> new Newest(this, it)).orElse(new Mistaken(Pace.RULE));
   }
 
   /** Other clients expect an answer in their cursor's own epoch, or a reset. */

@@ -12,14 +12,9 @@ import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One session's cursor on one topic. The only event that it ever sends is the one after the cursor,
- * from the feed's tail or from a page of the log, so there is no seam between replay and live.
- */
-final class Subscription extends Bag.Member {
+/** One session's place in one topic. It takes turns to send, and reads a page when it must. */
+abstract sealed class Subscription extends Bag.Member permits EventSubscription, ValueWatch {
   static final int PAGE_MIN_BYTES = 16 * 1024;
-  private static final int PAGE_MAX_BYTES = 128 * 1024;
-  private static final int PAGE_MAX_EVENTS = 1000;
 
   private static final long ANSWER_WITHIN_NANOS = SECONDS.toNanos(5);
 
@@ -40,27 +35,21 @@ final class Subscription extends Bag.Member {
   private static final long UNKNOWN_NANOS = Long.MIN_VALUE;
 
   final TopicFeed feed;
-  private final Session session;
-
-  /** It asked for the first event, so it has no epoch of its own until it is answered. */
-  private final boolean suitsAnyEpoch;
+  final Session session;
 
   /** Its cursor is judged as of then, however long it waits for a head, a turn or a page. */
-  private final long arrivedNanos;
+  final long arrivedNanos;
 
   /** When its session took it up. */
-  private long presentedNanos;
+  long presentedNanos;
+
+  Epoch epoch;
+  long seq;
 
   private byte state = IDLE;
-  private Epoch epoch;
-  private long seq;
   private boolean answered;
 
-  /** Its latest read began once the replica knew of all that the home had when it was presented. */
-  private boolean isReadCertain;
-
   private @Nullable Page page;
-  private int pageBytes = 2 * PAGE_MIN_BYTES;
 
   /**
    * While behind: it has been sent every event that the home acknowledged before this. Unknown if
@@ -76,7 +65,6 @@ final class Subscription extends Bag.Member {
 
   Subscription(
       Session session, TopicFeed feed, Cursor at, ClientRequests.Subscribe request, long nowNanos) {
-    this.suitsAnyEpoch = request.start() instanceof Start.First;
     this.arrivedNanos = request.arrivedNanos();
     this.session = session;
     this.feed = feed;
@@ -85,16 +73,24 @@ final class Subscription extends Bag.Member {
     this.presentedNanos = nowNanos;
   }
 
-  /** Answers the request to subscribe, unless only a read can tell whether the cursor is good. */
-  void open(Cursor head) {
-    if (!epoch.equals(head.epoch())) {
-      if (!epoch.isLikelyLaterThan(head.epoch())) reset(head, Frame.Reason.UNKNOWN_CURSOR);
-    } else if (seq >= head.seq() || isInTail(head)) {
-      accept(head);
-    }
-    stir();
-    if (answered && epoch.equals(feed.epoch()) && seq < feed.head()) startBehind(head);
-  }
+  /** Answers the request, unless that takes a read. */
+  abstract void open(Cursor head);
+
+  /** The read that would move it on, or null if it needs none. */
+  abstract Topics.@Nullable Read read();
+
+  /** False if the page brought nothing, and the subscription now waits or has ended. */
+  abstract boolean sendPage(Page received, long nowNanos);
+
+  abstract void sendFromMemory();
+
+  abstract boolean hasNextInMemory();
+
+  /** Whether the page is small, and all that it lacks. */
+  abstract boolean isShortAndLast(Page received);
+
+  /** The home never issued its cursor. */
+  abstract void giveUpCursor(Cursor head);
 
   boolean isAnswered() {
     return answered;
@@ -115,14 +111,14 @@ final class Subscription extends Bag.Member {
   void serve(long nowNanos) {
     if (state == ENDED) return;
     if (page != null && !sendPage(page, nowNanos)) return;
-    if (answered && page == null) sendTail();
+    if (page == null) sendFromMemory();
     if (isCaughtUp() && page == null) {
       state = IDLE;
       noteCaughtUp();
       return;
     }
     passMilestone();
-    if (page != null || (answered && feed.after(epoch, seq) != null)) {
+    if (page != null || hasNextInMemory()) {
       becomeDue();
     } else {
       state = READING;
@@ -130,18 +126,12 @@ final class Subscription extends Bag.Member {
     }
   }
 
-  /** The read that would move it on, or null if it has ended while waiting. */
+  /** Null if it has ended while waiting, or no longer needs one. */
   Topics.@Nullable Read nextRead() {
     if (state == ENDED) return null;
-    isReadCertain = Certainty.covers(feed.home.standing, presentedNanos);
-    return new Topics.Read(
-        feed.topic,
-        new Cursor(epoch, seq),
-        PAGE_MAX_EVENTS,
-        pageBytes,
-        answered,
-        session.asker(),
-        OptionalLong.of(arrivedNanos));
+    var read = read();
+    if (read == null) retry();
+    return read;
   }
 
   void receive(Page received) {
@@ -160,7 +150,6 @@ final class Subscription extends Bag.Member {
   }
 
   void dropPage() {
-    pageBytes = Math.max(PAGE_MIN_BYTES, pageBytes / 4);
     releasePage();
   }
 
@@ -179,7 +168,7 @@ final class Subscription extends Bag.Member {
     Cursor head = topics.head(feed.topic).orElse(null);
     if (head == null || !session.canSend()) return false;
     if (!head.epoch().equals(epoch) || head.seq() < seq) {
-      reset(head, Frame.Reason.UNKNOWN_CURSOR);
+      giveUpCursor(head);
       session.flush();
     }
     return true;
@@ -203,20 +192,7 @@ final class Subscription extends Bag.Member {
     dropPage();
   }
 
-  /** A tail that ends short of the head cannot show that no reset lies between. */
-  private boolean isInTail(Cursor head) {
-    return head.seq() == feed.head()
-        && feed.after(epoch, seq) instanceof Frame.Published next
-        && Tails.isRecent(next, arrivedNanos);
-  }
-
-  private boolean isShortAndLast(Page received) {
-    return received instanceof Page.Events(List<TopicEvent> events, Cursor head)
-        && seq + events.size() == head.seq()
-        && received.heapBytes() < PAGE_MIN_BYTES;
-  }
-
-  private boolean isCaughtUp() {
+  boolean isCaughtUp() {
     return answered && feed.isCoveredBy(epoch, seq);
   }
 
@@ -230,53 +206,10 @@ final class Subscription extends Bag.Member {
     session.enqueue(this, Session.Cause.BACKLOG);
   }
 
-  private void sendTail() {
-    Frame.Published first = feed.after(epoch, seq);
-    if (first == null) return;
-    long before = seq;
-    for (Frame.Published frame;
-        (frame = feed.after(epoch, seq)) != null && session.hasRoomFor(frame.data()); ) {
-      send(frame);
-    }
-    session.timeLiveEvents(first, seq - before);
-  }
-
-  /** False if the page brought nothing, and the subscription now waits or has ended. */
-  private boolean sendPage(Page received, long nowNanos) {
-    switch (received) {
-      case Page.Events(List<TopicEvent> events, Cursor head) -> {
-        if (!answered) {
-          accept(head);
-          startBehind(head);
-        }
-        if (events.isEmpty()) return postpone(ErrorCode.OVERLOADED, nowNanos);
-        int next = (int) (seq + 1 - events.getFirst().seq());
-        while (next < events.size() && session.hasRoomFor(events.get(next).data())) {
-          send(new Frame.Published(feed, events.get(next++), nowNanos));
-        }
-        if (next < events.size()) return true;
-        pageBytes = Math.min(PAGE_MAX_BYTES, pageBytes * 2);
-      }
-      case Page.Expired(Cursor head) -> reset(head, Frame.Reason.EXPIRED);
-      case Page.Requested(Cursor head) -> reset(head, Frame.Reason.REQUESTED);
-      case Page.OtherEpoch(Cursor head) when suitsAnyEpoch && !answered -> epoch = head.epoch();
-      case Page.OtherEpoch(Cursor head)
-          when !answered && !isReadCertain && epoch.isLikelyLaterThan(head.epoch()) -> {
-        return postpone(ErrorCode.NOT_READY, nowNanos);
-      }
-      case Page.OtherEpoch(Cursor head) -> reset(head, Frame.Reason.UNKNOWN_CURSOR);
-      case Page.Unavailable() -> {
-        return postpone(ErrorCode.OVERLOADED, nowNanos);
-      }
-    }
-    releasePage();
-    return true;
-  }
-
   /**
    * @param refusal for one that has waited too long for its answer
    */
-  private boolean postpone(ErrorCode refusal, long nowNanos) {
+  final boolean postpone(ErrorCode refusal, long nowNanos) {
     releasePage();
     boolean isInVain = refusal == ErrorCode.NOT_READY && feed.home.standing.cutOff();
     if (!answered && (isInVain || nowNanos - presentedNanos > ANSWER_WITHIN_NANOS)) {
@@ -288,41 +221,21 @@ final class Subscription extends Bag.Member {
     return false;
   }
 
-  private void releasePage() {
+  final void releasePage() {
     if (page != null) session.paging.release(page);
     page = null;
-  }
-
-  private void send(Frame.Published frame) {
-    check(frame.seq() == seq + 1, "a subscriber's events have no gap and no repeat");
-    seq++;
-    session.deliver(frame);
   }
 
   /**
    * What a cursor from elsewhere lacks may be of any age, in the tail as in the log, until it has
    * reached both this head and the feed's.
    */
-  private void startBehind(Cursor head) {
+  final void startBehind(Cursor head) {
     completeAsOfNanos = UNKNOWN_NANOS;
     milestoneSeq = Math.max(head.seq(), feed.head());
   }
 
-  private void accept(Cursor head) {
-    answer(new Frame.Subscribed(feed.topic, new Cursor(epoch, seq), head.seq(), quietSince(head)));
-  }
-
-  private void reset(Cursor head, Frame.Reason reason) {
-    epoch = head.epoch();
-    seq = milestoneSeq = head.seq();
-    answer(new Frame.Reset(feed.topic, head, reason, quietSince(head)));
-  }
-
-  private Epoch quietSince(Cursor head) {
-    return session.topics().quietSince(feed.topic, head);
-  }
-
-  private void answer(Frame frame) {
+  final void answer(Frame frame) {
     session.send(frame);
     if (!answered) session.opened(this);
     answered = true;

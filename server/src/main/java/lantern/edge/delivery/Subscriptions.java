@@ -129,6 +129,8 @@ final class Subscriptions {
       session.send(notCleared(topic));
     } else if (request.start() instanceof Start.Malformed) {
       refuse(topic, ErrorCode.BAD_CURSOR, Start.RULE);
+    } else if (request.start() instanceof Start.Mistaken(String advice)) {
+      refuse(topic, ErrorCode.BAD_REQUEST, advice);
     } else if (byTopic.size() >= Session.MAX_TOPICS) {
       refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
     } else if (!session.outlet().tryTakeSubscription(topic)) {
@@ -162,7 +164,7 @@ final class Subscriptions {
 
   private void add(TopicFeed feed, ClientRequests.Subscribe request, Cursor head, long nowNanos) {
     Cursor at = request.start().on(feed.topic, head);
-    var subscription = new Subscription(session, feed, at, request, nowNanos);
+    Subscription subscription = request.start() instanceof Start.Newest(_, Pace pace) ? new ValueWatch(session, feed, at, request, pace, delivery.values, nowNanos) : new EventSubscription(session, feed, at, request, nowNanos);
     byTopic.put(feed.topic, subscription);
     feed.subscriptions.add(subscription);
     delivery.counts.addSubscriptions(1);

@@ -19,6 +19,9 @@ final class TopicFeed extends Bag.Member {
   /** Subscriptions that are short of the head. Without any, the tail is of no use. */
   int behind;
 
+  /** How many of its subscriptions are watches. */
+  int watchers;
+
   /** See {@link Frame.Published#opening}. */
   byte @Nullable [] opening;
 

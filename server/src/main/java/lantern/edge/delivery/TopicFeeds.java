@@ -23,12 +23,14 @@ final class TopicFeeds {
   private final Topics.Tap tap;
   private final Inbox inbox;
   private final Tails tails;
+  private final LatestValues values;
   private final Map<Topic, TopicFeed> feeds = new Object2ObjectOpenHashMap<>();
   private final Map<Region, HomeStanding> homes = new LinkedHashMap<>();
   private final List<TopicFeed> moved = new ArrayList<>();
   private long stateChanges;
 
-  TopicFeeds(Topics topics, Freshness freshness, Inbox inbox, Tails tails) {
+  TopicFeeds(Topics topics, Freshness freshness, Inbox inbox, Tails tails, LatestValues values) {
+    this.values = values;
     this.topics = topics;
     this.freshness = freshness;
     this.inbox = inbox;
@@ -131,6 +133,7 @@ final class TopicFeeds {
       feed.jump(epoch, event.seq() - 1);
     }
     feed.append(new Frame.Published(feed, event, nowNanos));
+    if (feed.watchers > 0) values.put(feed, new Frame.Value(epoch, event), nowNanos);
   }
 
   /** False for a change that was already on its way when the topic was watched. */

@@ -147,6 +147,9 @@ final class Scene {
       case Frame.Subscribed subscribed ->
           "subscribed " + subscribed.at().seq() + " of " + subscribed.head();
       case Frame.Reset reset -> reset.reason() + " " + reset.at().seq();
+      case Frame.Watching watching -> "watching " + watching.head().seq();
+      case Frame.Value value -> "value " + value.at().seq();
+      case Frame.NoValue none -> "none " + none.reason() + " " + none.at().seq();
       case Frame.Unsubscribed _ -> "unsubscribed";
       case Frame.Status status -> status.state().toString();
       case Frame.Failure failure -> failure.code().toString();

@@ -32,6 +32,8 @@ public sealed interface ClientFrame {
     String seals = null;
     String id = "";
     byte[] state = null;
+    String last = "0";
+    String everyMillis = "0";
     Start start = new Start.Latest();
     for (String name; (name = json.nextMember()) != null; ) {
       switch (name) {
@@ -46,13 +48,16 @@ public sealed interface ClientFrame {
           else json.skipValue();
         }
         case "state" -> state = json.value();
+        case "last" -> last = json.takeNull() ? "0" : new String(json.value(), UTF_8);
+        case "every_ms" -> everyMillis = json.takeNull() ? "0" : new String(json.value(), UTF_8);
         default -> json.skipValue();
       }
     }
     json.expectEnd();
     return switch (required(type, "type")) {
       case "auth" -> new Auth(required(token, "token"));
-      case "subscribe" -> new Subscribe(required(topic, "topic"), start);
+      case "subscribe" -> new Subscribe(required(topic, "topic"), start.orLast(last));
+      case "watch" -> new Subscribe(required(topic, "topic"), start.watchedEvery(everyMillis));
       case "unsubscribe" -> new Unsubscribe(required(topic, "topic"));
       case "join" ->
           new Join(required(topic, "topic"), id, state == null ? "null".getBytes(UTF_8) : state);
@@ -60,7 +65,7 @@ public sealed interface ClientFrame {
       case "heartbeat" -> new Heartbeat(Query.heartbeatSeconds(seconds), seals);
       default ->
           throw Refusal.badRequest(
-              "type must be auth, subscribe, unsubscribe, join, leave or heartbeat");
+              "type must be auth, subscribe, watch, unsubscribe, join, leave or heartbeat");
     };
   }
 

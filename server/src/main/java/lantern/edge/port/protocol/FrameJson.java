@@ -44,6 +44,14 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
           noting(quietSince, topic, positioned("subscribed", topic, at).member("head", head));
       case Frame.Reset(Topic topic, Cursor at, Frame.Reason reason, Epoch quietSince) ->
           noting(quietSince, topic, positioned("reset", topic, at).member("reason", reason));
+      case Frame.Watching(Topic topic, Cursor head) ->
+          withoutData(inEpoch("watching", topic, head.epoch()).member("head", head.seq()));
+      case Frame.Value value ->
+          new FrameJson(
+              value.opening(it -> positioned("value", it.topic(), it.at()).toBytes()),
+              NO_NUMBER,
+              value.data());
+      case Frame.NoValue none -> withoutData(members(none));
       case Frame.Unsubscribed(String topic) -> topic.isEmpty() ? ROUND_TRIP : unsubscribed(topic);
       case Frame.Status(Region home, Frame.State state, OptionalLong lagMillis) ->
           lagMillis.isPresent()
@@ -61,6 +69,11 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
       case Frame.NewSeal(var seal) ->
           SEALS.compute(seal.home(), (_, last) -> sealed(seal, last)).json;
     };
+  }
+
+  /** The same frame, as the body of a reply. */
+  public static JsonWriter body(Frame.Latest latest) {
+    return members(latest).close('}');
   }
 
   public static FrameJson announcing(FrameJson next) {
@@ -117,10 +130,18 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
   }
 
   private static JsonWriter positioned(String type, Topic topic, Cursor at) {
-    return typed(type)
-        .member("topic", topic.name())
-        .member("epoch", at.epoch().renamedFor(topic).toString())
-        .member("seq", at.seq());
+    return inEpoch(type, topic, at.epoch()).member("seq", at.seq());
+  }
+
+  private static JsonWriter members(Frame.Latest latest) {
+    return switch (latest) {
+      case Frame.Value it -> positioned("value", it.topic(), it.at()).rawMember("data", it.data());
+      case Frame.NoValue it -> positioned("no_value", it.topic(), it.at()).member("reason", it.reason());
+    };
+  }
+
+  private static JsonWriter inEpoch(String type, Topic topic, Epoch epoch) {
+    return typed(type).member("topic", topic.name()).member("epoch", epoch.renamedFor(topic).toString());
   }
 
   private static FrameJson noting(Epoch quietSince, Topic topic, JsonWriter json) {

@@ -1,0 +1,147 @@
+package lantern.edge.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Topics;
+import lantern.base.topic.Topics.Page;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session's watch of one topic. Whenever it may send, it sends what is then at the head. So a
+ * slow or returning viewer costs one frame.
+ */
+final class ValueWatch extends Subscription {
+  /** Below even an unused topic's number, of which a new watcher must be told too. */
+  static final long NOTHING_HELD = -1;
+
+  private static final byte[] NO_DATA = {};
+
+  private final Pace pace;
+  private final LatestValues values;
+
+  /** The feed's epoch, while that seems to be earlier than the client's own. */
+  private @Nullable Epoch outdated;
+
+  private Topics.@Nullable Read asked;
+  private boolean isResting;
+  private long sentNanos;
+
+  ValueWatch(
+      Session session,
+      TopicFeed feed,
+      Cursor at,
+      ClientRequests.Subscribe request,
+      Pace pace,
+      LatestValues values,
+      long nowNanos) {
+    super(session, feed, at, request, nowNanos);
+    this.pace = pace;
+    this.values = values;
+    feed.watchers++;
+  }
+
+  @Override
+  void open(Cursor head) {
+    var held = new Cursor(epoch, seq);
+    boolean isAhead = Certainty.isAhead(held, head);
+    if (!epoch.equals(feed.epoch()) && (isAhead || epoch.equals(head.epoch()))) {
+      outdated = feed.epoch();
+    }
+    if (isAhead || held.equals(head) || !lacksHead()) answer(new Frame.Watching(feed.topic, head));
+    stir();
+    if (!isCaughtUp()) startBehind(head);
+  }
+
+  @Override
+  boolean isCaughtUp() {
+    return isAnswered() && (isResting || !lacksHead());
+  }
+
+  @Override
+  Topics.@Nullable Read read() {
+    if (hasNextInMemory()) return null;
+    asked = LatestValues.readOf(feed.topic, feedHead(), session.asker());
+    return asked;
+  }
+
+  @Override
+  boolean sendPage(Page received, long nowNanos) {
+    var latest = LatestValues.foundBy(requireNonNull(asked), received);
+    if (latest == null) return postpone(ErrorCode.OVERLOADED, nowNanos);
+    values.put(feed, latest, nowNanos);
+    // One that is out of date goes out only for want of a newer, which a busy topic may never have.
+    if (hasNextInMemory() || trySend(latest)) releasePage();
+    return true;
+  }
+
+  @Override
+  void sendFromMemory() {
+    if (values.of(feed) instanceof Frame.Latest latest) trySend(latest);
+  }
+
+  @Override
+  boolean hasNextInMemory() {
+    return values.of(feed) != null;
+  }
+
+  @Override
+  boolean isShortAndLast(Page received) {
+    return received.heapBytes() < PAGE_MIN_BYTES;
+  }
+
+  @Override
+  void giveUpCursor(Cursor head) {
+    epoch = head.epoch();
+    seq = NOTHING_HELD;
+    outdated = null;
+    stir();
+  }
+
+  @Override
+  void end() {
+    super.end();
+    if (isResting) values.resting(pace).remove(this);
+    if (--feed.watchers == 0) values.forget(feed);
+  }
+
+  boolean wakeIfRested(long nowNanos) {
+    if (nowNanos - sentNanos < pace.nanos()) return false;
+    isResting = false;
+    stir();
+    return true;
+  }
+
+  /** False if the outlet has no room for it. */
+  private boolean trySend(Frame.Latest latest) {
+    if (!isAnswered()) {
+      var head = session.topics().head(feed.topic).orElseGet(this::feedHead);
+      answer(new Frame.Watching(feed.topic, head));
+    }
+    Cursor at = latest.at();
+    if (isResting || !at.epoch().equals(feed.epoch()) || !lacks(at.seq())) return true;
+    byte[] data = latest instanceof Frame.Value value ? value.data() : NO_DATA;
+    if (!session.hasRoomFor(data)) return false;
+    epoch = feed.epoch();
+    seq = at.seq();
+    session.deliver(latest, data);
+    sentNanos = session.nowNanos();
+    isResting = pace != Pace.AT_ONCE && values.resting(pace).add(this);
+    return true;
+  }
+
+  private boolean lacksHead() {
+    return lacks(feed.head());
+  }
+
+  /** Whether that number of the feed's epoch would be news. */
+  private boolean lacks(long number) {
+    if (!feed.epoch().equals(outdated)) outdated = null;
+    return epoch.equals(feed.epoch()) ? seq < number : outdated == null;
+  }
+
+  private Cursor feedHead() {
+    return new Cursor(feed.epoch(), feed.head());
+  }
+}
