@@ -23,7 +23,7 @@ public final class Author {
   public int fields;
 
   /** Whether some of its publishes are resets, and some topics have owners. */
-  boolean resets;
+  public boolean resets;
 
   Author(World world) {
     this.world = world;

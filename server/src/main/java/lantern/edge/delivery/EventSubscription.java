@@ -1,6 +1,5 @@
 package lantern.edge.delivery;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.base.cluster.Invariants.check;
 
 import java.util.List;

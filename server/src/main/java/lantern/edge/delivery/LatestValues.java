@@ -34,7 +34,7 @@ public final class LatestValues {
   /** These hold until the head moves, and finding that an event has expired takes a long search. */
   private final Map<TopicFeed, Frame.NoValue> absent = new HashMap<>();
 
-  private final Map<Pace, SequencedSet<ValueWatch>> resting = new EnumMap<>(Pace.class);
+  private final Map<WatchPace, SequencedSet<ValueWatch>> resting = new EnumMap<>(WatchPace.class);
   private final long maxBytes;
   private long bytes;
 
@@ -90,7 +90,7 @@ public final class LatestValues {
   }
 
   /** In the order in which their rests end. */
-  SequencedSet<ValueWatch> resting(Pace pace) {
+  SequencedSet<ValueWatch> resting(WatchPace pace) {
     return resting.computeIfAbsent(pace, _ -> new LinkedHashSet<>());
   }
 

@@ -39,7 +39,7 @@ public sealed interface Start {
    *
    * @param held what the client has, if that is a cursor
    */
-  record Newest(Start held, Pace pace) implements Start {}
+  record Newest(Start held, WatchPace pace) implements Start {}
 
   /** A request with some other mistake than its cursor. */
   record Mistaken(String advice) implements Start {}
@@ -72,7 +72,9 @@ public sealed interface Start {
   /** A watch by a client that holds this cursor. */
   default Start watchedEvery(String millis) {
     if (this instanceof Malformed) return this;
-    return Pace.parse(millis).<Start>map(it -> new Newest(this, it)).orElse(new Mistaken(Pace.RULE));
+    return WatchPace.parse(millis)
+        .<Start>map(it -> new Newest(this, it))
+        .orElse(new Mistaken(WatchPace.RULE));
   }
 
   /** Other clients expect an answer in their cursor's own epoch, or a reset. */

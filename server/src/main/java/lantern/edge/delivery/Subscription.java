@@ -1,13 +1,10 @@
 package lantern.edge.delivery;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static lantern.base.cluster.Invariants.check;
 
-import java.util.List;
 import java.util.OptionalLong;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
-import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +56,7 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   private long completeAsOfNanos = UNKNOWN_NANOS;
 
   /** On reaching this seq it will be complete as of {@link #milestoneNanos}. */
-  private long milestoneSeq;
+  long milestoneSeq;
 
   private long milestoneNanos = UNKNOWN_NANOS;
 

@@ -164,7 +164,10 @@ final class Subscriptions {
 
   private void add(TopicFeed feed, ClientRequests.Subscribe request, Cursor head, long nowNanos) {
     Cursor at = request.start().on(feed.topic, head);
-    Subscription subscription = request.start() instanceof Start.Newest(_, Pace pace) ? new ValueWatch(session, feed, at, request, pace, delivery.values, nowNanos) : new EventSubscription(session, feed, at, request, nowNanos);
+    Subscription subscription =
+        request.start() instanceof Start.Newest(_, WatchPace pace)
+            ? new ValueWatch(session, feed, at, request, pace, delivery.values, nowNanos)
+            : new EventSubscription(session, feed, at, request, nowNanos);
     byTopic.put(feed.topic, subscription);
     feed.subscriptions.add(subscription);
     delivery.counts.addSubscriptions(1);

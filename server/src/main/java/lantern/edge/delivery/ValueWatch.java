@@ -18,7 +18,7 @@ final class ValueWatch extends Subscription {
 
   private static final byte[] NO_DATA = {};
 
-  private final Pace pace;
+  private final WatchPace pace;
   private final LatestValues values;
 
   /** The feed's epoch, while that seems to be earlier than the client's own. */
@@ -33,7 +33,7 @@ final class ValueWatch extends Subscription {
       TopicFeed feed,
       Cursor at,
       ClientRequests.Subscribe request,
-      Pace pace,
+      WatchPace pace,
       LatestValues values,
       long nowNanos) {
     super(session, feed, at, request, nowNanos);
@@ -127,7 +127,7 @@ final class ValueWatch extends Subscription {
     seq = at.seq();
     session.deliver(latest, data);
     sentNanos = session.nowNanos();
-    isResting = pace != Pace.AT_ONCE && values.resting(pace).add(this);
+    isResting = pace != WatchPace.AT_ONCE && values.resting(pace).add(this);
     return true;
   }
 

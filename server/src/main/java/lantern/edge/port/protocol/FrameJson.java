@@ -136,12 +136,15 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
   private static JsonWriter members(Frame.Latest latest) {
     return switch (latest) {
       case Frame.Value it -> positioned("value", it.topic(), it.at()).rawMember("data", it.data());
-      case Frame.NoValue it -> positioned("no_value", it.topic(), it.at()).member("reason", it.reason());
+      case Frame.NoValue it ->
+          positioned("no_value", it.topic(), it.at()).member("reason", it.reason());
     };
   }
 
   private static JsonWriter inEpoch(String type, Topic topic, Epoch epoch) {
-    return typed(type).member("topic", topic.name()).member("epoch", epoch.renamedFor(topic).toString());
+    return typed(type)
+        .member("topic", topic.name())
+        .member("epoch", epoch.renamedFor(topic).toString());
   }
 
   private static FrameJson noting(Epoch quietSince, Topic topic, JsonWriter json) {

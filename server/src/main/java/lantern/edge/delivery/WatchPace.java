@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /** The least time between a watcher's values. There are few, so that each needs only a queue. */
-public enum Pace {
+public enum WatchPace {
   AT_ONCE(0),
   QUARTER_SECOND(250),
   SECOND(1000),
@@ -16,11 +16,11 @@ public enum Pace {
 
   private final int millis;
 
-  Pace(int millis) {
+  WatchPace(int millis) {
     this.millis = millis;
   }
 
-  static Optional<Pace> parse(String millis) {
+  static Optional<WatchPace> parse(String millis) {
     return Arrays.stream(values()).filter(it -> String.valueOf(it.millis).equals(millis)).findAny();
   }
 

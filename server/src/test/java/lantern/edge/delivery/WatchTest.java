@@ -1,0 +1,155 @@
+package lantern.edge.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.Stream;
+import lantern.base.topic.Topic;
+import org.junit.jupiter.api.Test;
+
+/** Watches, and subscriptions that start some events back. */
+final class WatchTest {
+  private static final Topic TOPIC = Scene.topic("acme/gauge");
+
+  private final Scene scene = new Scene();
+
+  @Test
+  void aWatcherGetsTheNewestEventAndThenNewerOnes() {
+    scene.topics.publish(TOPIC, 5);
+    var watcher = watch(new Start.Latest(), WatchPace.AT_ONCE);
+    assertEquals(List.of("watching 5", "value 5", "LIVE"), watcher.take());
+
+    scene.topics.publish(TOPIC, 3);
+    assertEquals(List.of("value 8"), watcher.take());
+    scene.topics.jump(TOPIC, 3);
+    assertEquals(List.of("value 11"), watcher.take());
+  }
+
+  @Test
+  void aWatcherIsToldWhyThereIsNoValue() {
+    assertEquals(List.of("watching 0", "none UNUSED 0", "LIVE"), watchOnce());
+    scene.topics.publish(TOPIC, 2);
+    scene.topics.expireAll(TOPIC);
+    assertEquals(List.of("watching 2", "none EXPIRED 2", "LIVE"), watchOnce());
+    scene.topics.storeUnannouncedReset(TOPIC);
+    assertEquals(List.of("watching 3", "none REQUESTED 3", "LIVE"), watchOnce());
+  }
+
+  @Test
+  void aStalledWatcherCostsOneFrameWhileASubscriberMissesNothing() {
+    var watcher = watch(new Start.Latest(), WatchPace.AT_ONCE);
+    var subscriber = scene.following(TOPIC);
+    watcher.take();
+    watcher.stall();
+    for (int i = 0; i < 50; i++) {
+      scene.topics.publish(TOPIC, 1);
+      scene.pass(100);
+    }
+    scene.pass(5000);
+    watcher.resume();
+
+    assertEquals(List.of("value 1", "LAGGING", "value 50"), watcher.take());
+    assertEquals(Scene.numbers(1, 50), subscriber.take());
+  }
+
+  @Test
+  void aPaceSpacesValuesAndSendsTheLastOfABurst() {
+    scene.topics.publish(TOPIC, 1);
+    var watcher = watch(new Start.Latest(), WatchPace.SECOND);
+    watcher.take();
+    scene.topics.publish(TOPIC, 2);
+    scene.pass(900);
+    scene.topics.publish(TOPIC, 1);
+    assertEquals(List.of(), watcher.take());
+
+    scene.pass(100);
+    assertEquals(List.of("value 4"), watcher.take());
+    scene.pass(1000);
+    scene.topics.publish(TOPIC, 1);
+    assertEquals(List.of("value 5"), watcher.take());
+  }
+
+  @Test
+  void aReplicaThatIsBehindTheCursorSendsNothingOlder() {
+    scene.lagMillis = 60_000L;
+    scene.topics.publish(TOPIC, 2);
+    var watcher = watch(scene.after(TOPIC, 4), WatchPace.AT_ONCE);
+    assertEquals(List.of("watching 2", "LAGGING"), watcher.take());
+
+    scene.topics.publish(TOPIC, 2);
+    assertEquals(List.of(), watcher.take());
+    scene.topics.publish(TOPIC, 1);
+    assertEquals(List.of("value 5"), watcher.take());
+  }
+
+  @Test
+  void aCursorThatWasNeverIssuedEndsWithTheNewestEvent() {
+    scene.topics.publish(TOPIC, 2);
+    var watcher = watch(scene.after(TOPIC, 40), WatchPace.AT_ONCE);
+    scene.pass(1000);
+    assertEquals(List.of("watching 2", "LIVE", "value 2"), watcher.take());
+  }
+
+  @Test
+  void aWatcherFollowsANewEpochToLowerNumbers() {
+    scene.topics.publish(TOPIC, 9);
+    var old = scene.after(TOPIC, 9);
+    var watcher = watch(old, WatchPace.AT_ONCE);
+    assertEquals(List.of("watching 9", "LIVE"), watcher.take());
+
+    scene.topics.loseHistory();
+    assertEquals(List.of("none UNUSED 0"), watcher.take());
+    scene.topics.publish(TOPIC, 1);
+    assertEquals(List.of("value 1"), watcher.take());
+    var returning = watch(old, WatchPace.AT_ONCE);
+    scene.pass(1000);
+    assertTrue(returning.take().contains("value 1"));
+  }
+
+  @Test
+  void watchersShareOneReadButAnExpiredValueIsNotRemembered() {
+    scene.topics.publish(TOPIC, 1);
+    for (int i = 0; i < 100; i++) watch(new Start.Latest(), WatchPace.AT_ONCE).take();
+    assertEquals(1, scene.topics.reads());
+
+    scene.topics.expireAll(TOPIC);
+    for (int i = 0; i < 3; i++) {
+      scene.pass(2000);
+      assertEquals("none EXPIRED 1", watchOnce().get(1));
+    }
+    assertEquals(2, scene.topics.reads());
+  }
+
+  @Test
+  void theLastEventsAreThoseThatHaveNotExpired() {
+    for (int unexpired = 0; unexpired <= 12; unexpired++) {
+      var topic = Scene.topic("acme/chart-" + unexpired);
+      scene.topics.publish(topic, 20 - unexpired);
+      scene.topics.expireAll(topic);
+      scene.topics.publish(topic, unexpired);
+      var reader = scene.reader();
+      reader.session.subscribe(topic, new Start.Last(9));
+
+      int from = 20 - Math.min(9, unexpired);
+      assertEquals(
+          Stream.concat(
+                  Stream.of("subscribed " + from + " of 20"), Scene.numbers(from + 1, 20).stream())
+              .toList(),
+          reader.take().stream().filter(it -> !it.equals("LIVE")).toList());
+    }
+  }
+
+  private Scene.Reader watch(Start held, WatchPace pace) {
+    var reader = scene.reader();
+    reader.session.subscribe(TOPIC, new Start.Newest(held, pace));
+    return reader;
+  }
+
+  private List<String> watchOnce() {
+    var watcher = watch(new Start.Latest(), WatchPace.AT_ONCE);
+    var frames = watcher.take();
+    watcher.session.close();
+    return frames;
+  }
+}
