@@ -18,6 +18,7 @@ import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.LaneCounts;
+import lantern.edge.delivery.WatchPace;
 import lantern.storage.index.IndexLimits;
 
 /** Runs worlds with random faults. {@code scripts/simulate} starts it. */
@@ -86,6 +87,10 @@ public final class Seeds {
             world.topics.stream().filter(_ -> world.random.nextBoolean()).toList(),
             i < 3 ? world.hosts() : world.gateways);
       }
+      world.watch(
+          world.topics,
+          world.hosts(),
+          seed % 3 == 0 ? WatchPace.QUARTER_SECOND : WatchPace.AT_ONCE);
       world.author.fields = world.any(List.of(0, 0, 0, 0, 0, 0, 2, 2, 2, 40));
       world.author.resets = world.random.nextInt(3) == 0;
       world.author.start(MILLISECONDS.toNanos(world.any(List.of(30, 100, 300))));

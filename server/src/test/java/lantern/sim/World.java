@@ -22,6 +22,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.topic.Topic;
+import lantern.edge.delivery.WatchPace;
 import lantern.replication.consensus.GroupReport;
 import lantern.storage.index.IndexLimits;
 
@@ -189,7 +190,11 @@ public final class World implements AutoCloseable {
   }
 
   public Viewer view(List<Topic> watched, List<? extends Host> hosts) {
-    viewers.add(new Viewer(this, watched, hosts));
+    return watch(watched, hosts, null);
+  }
+
+  public Viewer watch(List<Topic> watched, List<? extends Host> hosts, WatchPace pace) {
+    viewers.add(new Viewer(this, watched, hosts, pace));
     return viewers.getLast();
   }
 
