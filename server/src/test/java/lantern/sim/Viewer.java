@@ -18,6 +18,7 @@ import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
 import lantern.edge.delivery.Session;
 import lantern.edge.delivery.Start;
+import lantern.edge.delivery.WatchPace;
 
 /** A subscriber that keeps its cursors, resumes anywhere, and checks every frame. */
 public final class Viewer implements Outlet {
@@ -38,12 +39,16 @@ public final class Viewer implements Outlet {
   /** The homes whose seals this connection has been given. */
   private final Set<Region> sealed = new HashSet<>();
 
+  /** Null unless it watches its topics' values. */
+  private final WatchPace pace;
+
   private Program process;
   private Session session;
   private boolean stalled;
   private int framesThisTurn;
 
-  Viewer(World world, List<Topic> topics, List<? extends Host> hosts) {
+  Viewer(World world, List<Topic> topics, List<? extends Host> hosts, WatchPace pace) {
+    this.pace = pace;
     this.world = world;
     this.topics = topics;
     this.hosts = hosts;
@@ -89,6 +94,7 @@ public final class Viewer implements Outlet {
   }
 
   private void checkLag(Region home, long millis) {
+    if (pace != null && pace != WatchPace.AT_ONCE) return; // It has asked to be kept waiting.
     long asOfNanos = process.host.toTrueNanos(process.nowNanos() - MILLISECONDS.toNanos(millis));
     for (var topic : topicsOn(process)) {
       Judge.require(
@@ -116,11 +122,10 @@ public final class Viewer implements Outlet {
   }
 
   private void subscribe(Session on, Topic topic) {
-    if (on.equals(session)) {
-      on.subscribe(
-          topic,
-          cursors.containsKey(topic) ? new Start.After(cursors.get(topic)) : new Start.First());
-    }
+    if (!on.equals(session)) return;
+    Start start =
+        cursors.containsKey(topic) ? new Start.After(cursors.get(topic)) : new Start.First();
+    on.subscribe(topic, pace == null ? start : new Start.Newest(start, pace));
   }
 
   private boolean isJust(Frame.Reset reset) {
@@ -205,6 +210,13 @@ public final class Viewer implements Outlet {
         world.trace(process.host + " sends " + reset);
         resets.add(reset);
         world.count("subscribers reset");
+      }
+      case Frame.Watching(Topic topic, _) ->
+          Judge.require(subscribed.add(topic), "a watch is answered once");
+      case Frame.Latest latest -> {
+        Judge.require(subscribed.contains(latest.topic()), "a watch is answered first");
+        ValueJudge.check(judge, cursors.put(latest.topic(), latest.at()), latest);
+        world.count(latest instanceof Frame.Value ? "values delivered" : "values missing");
       }
       case Frame.Failure failure -> {
         var topic = Topic.parse(failure.topic()).orElseThrow();

@@ -7,12 +7,14 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
 import lantern.base.topic.Cursor;
@@ -75,6 +77,13 @@ final class EventStream extends Subscriber {
   private List<Topic> topics = List.of();
   private List<Start> starts = List.of();
 
+  /** How many of the topics are subscribed. The watched ones follow. */
+  private int subscribed;
+
+  // As the URL has them.
+  private String last = "0";
+  private String everyMillis = "0";
+
   /** Each topic's cursor, as the id has it. */
   private byte[][] cursors = {};
 
@@ -101,9 +110,9 @@ final class EventStream extends Subscriber {
     chunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
     // Only if asked: told that the connection will close, Node's fetch takes a crash for a clean
     // end.
-    String last = chunked && HttpUtil.isKeepAlive(request) ? "" : "connection: close\r\n";
+    String close = chunked && HttpUtil.isKeepAlive(request) ? "" : "connection: close\r\n";
     String framing = chunked ? "transfer-encoding: chunked\r\n" : "";
-    wire.put((RESPONSE + last + framing + "\r\n").getBytes(ISO_8859_1));
+    wire.put((RESPONSE + close + framing + "\r\n").getBytes(ISO_8859_1));
     // By the standard, an event with no id makes the client forget the one that it had.
     String lastId = request.headers().get("last-event-id", "");
     if (!lastId.isEmpty() && lastId.length() <= MAX_ID_BYTES) {
@@ -142,6 +151,9 @@ final class EventStream extends Subscriber {
       refuse(Subscriber.homeNotHeard());
       return;
     }
+    // An id must not claim a head that a watch, or the last few events, have yet to reach.
+    Collections.fill(
+        heads.subList(last.equals("0") ? subscribed : 0, heads.size()), Optional.empty());
     start(
         named,
         heads.stream().map(head -> head.map(Cursor::toString).orElse(Start.UNPLACED)).toList(),
@@ -161,10 +173,16 @@ final class EventStream extends Subscriber {
 
   private void start(List<Topic> named, List<String> ids, List<Start> from, Session session) {
     topics = List.copyOf(named);
-    starts = from;
+    starts = IntStream.range(0, from.size()).mapToObj(i -> startOf(i, from.get(i))).toList();
     cursors = ids.stream().map(cursor -> cursor.getBytes(ISO_8859_1)).toArray(byte[][]::new);
     epochs = new String[cursors.length];
     for (int i = 0; i < cursors.length; i++) session.subscribe(topics.get(i), starts.get(i));
+  }
+
+  private Start startOf(int index, Start from) {
+    if (index >= subscribed) return from.watchedEvery(everyMillis);
+    boolean hasNoneYet = from instanceof Start.Unplaced && !last.equals("0");
+    return (hasNoneYet ? new Start.Latest() : from).orLast(last);
   }
 
   @Override
@@ -189,14 +207,19 @@ final class EventStream extends Subscriber {
         int i = topics.indexOf(published.topic());
         cursors[i] = (epochs[i] + published.seq()).getBytes(ISO_8859_1);
       }
-      case Frame.Subscribed subscribed -> moveTo(subscribed.topic(), subscribed.at());
+      case Frame.Subscribed answer -> moveTo(answer.topic(), answer.at());
+      case Frame.Watching answer -> unserved.remove(answer.topic().name());
+      case Frame.Latest latest -> moveTo(latest.topic(), latest.at());
       case Frame.Reset reset -> moveTo(reset.topic(), reset.at());
       // The client cannot ask for one topic again, so it has to come back for all of them.
       case Frame.Failure _ -> failed = true;
       case Frame.Unsubscribed _, Frame.Status _, Frame.Authed _, Frame.Ping _, Frame.NewSeal _ -> {}
     }
     put(json);
-    if (!servesAny && (frame instanceof Frame.Subscribed || frame instanceof Frame.Reset)) {
+    if (!servesAny
+        && (frame instanceof Frame.Subscribed
+            || frame instanceof Frame.Reset
+            || frame instanceof Frame.Watching)) {
       servesAny = true;
       unserved.values().forEach(failure -> put(FrameJson.of(failure)));
     }
@@ -265,7 +288,16 @@ final class EventStream extends Subscriber {
   }
 
   private List<Topic> topics(Query query, Grant grant) throws Refusal {
-    List<Topic> named = query.topics(shard.names);
+    var named = new ArrayList<>(query.topics("topic", shard.names));
+    subscribed = named.size();
+    named.addAll(query.topics("watch", shard.names));
+    last = query.single("last").orElse(last);
+    everyMillis = query.single("every_ms").orElse(everyMillis);
+    var anew = new Start.Latest();
+    for (Start tried : List.of(anew.orLast(last), anew.watchedEvery(everyMillis))) {
+      if (tried instanceof Start.Mistaken(String advice)) throw Refusal.badRequest(advice);
+    }
+    if (named.isEmpty()) throw Refusal.badRequest("the URL needs ?topic= or ?watch=");
     if (named.size() > MAX_TOPICS) {
       throw new Refusal(ErrorCode.TOO_MANY_TOPICS, "a stream holds 32 topics; use a WebSocket");
     }

@@ -17,10 +17,14 @@ import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 import lantern.edge.delivery.Certainty;
 import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.LatestValues;
 import lantern.edge.delivery.Start;
+import lantern.edge.delivery.WatchPace;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.limits.HeldPages;
 import lantern.edge.port.protocol.Exchange;
+import lantern.edge.port.protocol.FrameJson;
 import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.JsonWriter;
 import lantern.edge.port.protocol.Query;
@@ -29,7 +33,7 @@ import lantern.edge.port.protocol.RevokedTokens;
 import lantern.edge.port.protocol.TopicNames;
 import org.jspecify.annotations.Nullable;
 
-/** Answers {@code GET /v1/history}. */
+/** Answers {@code GET /v1/history} and {@code GET /v1/value}. */
 record Histories(
     Topics topics,
     Freshness freshness,
@@ -58,15 +62,18 @@ record Histories(
       Topic topic, Start start, int limit, Grant grant, Reader reader, long arrivedNanos) {}
 
   private record Call(
-      Topics.Read read, HeldPages.Claim claim, long askedNanos, Exchange exchange) {}
+      Asked asked, Topics.Read read, HeldPages.Claim claim, long askedNanos, Exchange exchange) {}
 
-  void read(Query query, Grant grant, Reader reader, Exchange exchange) throws Refusal {
-    List<Topic> named = query.topics(names);
-    if (named.size() > 1) throw Refusal.badRequest("history reads one topic at a time");
+  void read(Query query, boolean isValue, Grant grant, Reader reader, Exchange exchange)
+      throws Refusal {
+    List<Topic> named = query.topics("topic", names);
+    if (named.isEmpty()) throw Refusal.badRequest("the URL needs ?topic=");
+    if (named.size() > 1) throw Refusal.badRequest("this reads one topic at a time");
     Topic topic = named.getFirst();
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
+    if (isValue) start = new Start.Newest(start, WatchPace.AT_ONCE);
     fetch(new Asked(topic, start, limit(query), grant, reader, System.nanoTime()), exchange);
   }
 
@@ -88,19 +95,24 @@ record Histories(
     Standing standing = freshness.of(topic.home());
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
     Cursor after = asked.start.on(topic, head);
-    if (after.equals(head)) {
+    boolean isValue = asked.start instanceof Start.Newest;
+    if (isValue && head.seq() == 0) {
+      exchange.answer(value(new Frame.NoValue(topic, head, Frame.Absence.UNUSED)));
+    } else if (!isValue && after.equals(head)) {
       exchange.answer(page(topic, List.of(), after, head, standing));
     } else {
       var read =
-          new Topics.Read(topic, after, asked.limit, PAGE_MAX_BYTES, false, reader.asker())
-              .arrivedAt(asked.arrivedNanos);
+          isValue
+              ? LatestValues.readOf(topic, head, reader.asker())
+              : new Topics.Read(topic, after, asked.limit, PAGE_MAX_BYTES, false, reader.asker())
+                  .arrivedAt(asked.arrivedNanos);
       var claim =
           new HeldPages.Claim(
               new Owner(reader.user, topic.project()),
               () -> loop.execute(() -> drop(topic, reader, exchange)));
       if (!admission.historyPages.tryHold(claim, BYTES_WHILE_READING)) throw noRoom(topic);
       exchange.whenOver(() -> admission.historyPages.release(claim));
-      ask(new Call(read, claim, System.nanoTime(), exchange));
+      ask(new Call(asked, read, claim, System.nanoTime(), exchange));
     }
   }
 
@@ -132,6 +144,9 @@ record Histories(
   private void answer(Call call, Standing standing, Page page) {
     try {
       switch (page) {
+        case Page.Unavailable _ ->
+            throw new Refusal(ErrorCode.OVERLOADED, "the topic cannot be read just now; retry");
+        case Page _ when call.asked.start instanceof Start.Newest -> answerValue(call, page);
         case Page.Events(List<TopicEvent> events, Cursor head) ->
             answer(call, standing, events, head);
         case Page.Expired _ ->
@@ -142,8 +157,6 @@ record Histories(
           if (!Certainty.isAhead(call.read.after(), head)) throw unknownCursor();
           if (!asksAgain(call, standing)) throw Subscriber.homeNotHeard();
         }
-        case Page.Unavailable _ ->
-            throw new Refusal(ErrorCode.OVERLOADED, "the topic cannot be read just now; retry");
       }
     } catch (Refusal refusal) {
       call.exchange.answer(HttpReply.of(refusal));
@@ -155,6 +168,16 @@ record Histories(
     Cursor after = call.read.after();
     if (after.seq() > head.seq() && asksAgain(call, standing)) return;
     call.exchange.answer(page(call.read.topic(), events, after, head, standing));
+  }
+
+  private void answerValue(Call call, Page page) throws Refusal {
+    var latest = LatestValues.foundBy(call.read, page);
+    if (latest == null) throw new Refusal(ErrorCode.NOT_READY, "the value has just changed; retry");
+    call.exchange.answer(value(latest));
+  }
+
+  private static HttpReply value(Frame.Latest latest) {
+    return HttpReply.json(200, FrameJson.body(latest));
   }
 
   /** For a cursor that is ahead of the replica. False if it is not worth waiting for the home. */

@@ -294,14 +294,19 @@ final class HttpConnection extends Client implements Publishes.Asker {
         requireMethod(request, HttpMethod.POST);
         beginPublish(request, exchange, path.equals("/v1/revoke"));
       }
-      case "/v1/history" -> {
+      case "/v1/history", "/v1/value" -> {
         requireGetOrHead(request);
         Verdict.Accepted token = authenticate(request);
         identify(token);
         if (!hasShare()) shard.evictions.addReader(this);
         ClientAdmission.Reason bar = shard.admission.barToReading().orElse(null);
         if (bar != null) throw ClientAdmission.asRefusal(bar);
-        shard.histories.read(Query.of(request.uri()), token.grant(), reader(token), exchange);
+        shard.histories.read(
+            Query.of(request.uri()),
+            path.equals("/v1/value"),
+            token.grant(),
+            reader(token),
+            exchange);
         // A page is costly, so a client that does not read gets one made, and little of it sent.
         if (replies.size() > 0) Transport.limitUnsentBytes(wire.channel());
         replies.finishFirst();
@@ -325,7 +330,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
       }
       default ->
           throw new Refusal(
-              ErrorCode.NOT_FOUND, "use /v1/publish, /v1/ws, /v1/events or /v1/history");
+              ErrorCode.NOT_FOUND, "use /v1/publish, /v1/ws, /v1/events, /v1/value or /v1/history");
     }
   }
 

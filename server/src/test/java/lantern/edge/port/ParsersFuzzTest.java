@@ -114,8 +114,7 @@ class ParsersFuzzTest {
         assertTrue(cursor.epoch().equals(Epoch.NONE) || text.startsWith(cursor.epoch() + "-"));
       }
       case Start.First _ -> assertEquals("0", text);
-      case Start.Malformed _, Start.Latest _, Start.After _ ->
-          assertTrue(!text.matches("0|[A-Za-z0-9]+-[0-9]{1,18}"));
+      default -> assertTrue(!text.matches("0|[A-Za-z0-9]+-[0-9]{1,18}"));
     }
   }
 

@@ -52,16 +52,15 @@ public record Query(Map<String, List<String>> parameters) {
   }
 
   /** At least one. */
-  public List<Topic> topics(TopicNames names) throws Refusal {
+  public List<Topic> topics(String parameter, TopicNames names) throws Refusal {
     var topics = new ArrayList<Topic>();
-    for (String bytes : parameters.getOrDefault("topic", List.of())) {
+    for (String bytes : parameters.getOrDefault(parameter, List.of())) {
       try {
         topics.add(names.resolve(UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString()));
       } catch (CharacterCodingException notUtf8) {
         throw new Refusal(ErrorCode.BAD_TOPIC, Topic.RULE);
       }
     }
-    if (topics.isEmpty()) throw Refusal.badRequest("the URL needs ?topic=");
     return topics;
   }
 }
