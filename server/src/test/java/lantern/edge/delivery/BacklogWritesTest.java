@@ -38,6 +38,15 @@ class BacklogWritesTest {
     assertEquals(0, scene.topics.reads());
   }
 
+  @Test
+  void anEventThatFillsPacketsByItselfDoesNotWait() {
+    var scene = new Scene();
+    writesWhileLagChanges(scene, -300);
+    var reader = scene.following(BOARD);
+    scene.topics.publish(BOARD, new byte[8000]);
+    assertEquals(numbers(EVENTS + 1, EVENTS + 1), reader.take());
+  }
+
   /** One event comes every 100 ms. */
   private static int writesWhileLagChanges(Scene scene, long stepMillis) {
     scene.lagMillis = 20_000L;

@@ -27,7 +27,7 @@ public final class BacklogPace {
   private static final double MIN_RATE = 16e3;
 
   /** The target is this much more than twice the round trip that backlogs have no part in. */
-  private static final long MARGIN_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MARGIN_NANOS = MILLISECONDS.toNanos(15);
 
   /** With no delay the rate doubles in this time. It falls up to twice as fast. */
   private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(500);
