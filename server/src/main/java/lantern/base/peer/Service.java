@@ -7,7 +7,7 @@ package lantern.base.peer;
 public enum Service {
   /** Heartbeats and consensus, inside a region. */
   CONTROL,
-  /** Publishes and copies of lanes, inside a region. */
+  /** Copies of lanes inside a region, and the publishes that {@link #FORWARD} does not carry. */
   BULK,
   RELAY,
 
@@ -21,5 +21,8 @@ public enum Service {
   CALL_BACK,
 
   /** A leader's word to a neighbour that it does not hear. That one need not list the caller. */
-  ROLL_CALL
+  ROLL_CALL,
+
+  /** Publishes on their way to a leader, so that they never queue behind copies of lanes. */
+  FORWARD
 }

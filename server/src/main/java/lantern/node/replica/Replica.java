@@ -173,6 +173,7 @@ public final class Replica {
     upgrade = new Upgrade(self, topology, levels, consensus::foundedAt, notices, wan, nowNanos);
     health.consensus().deliverTo(consensus);
     health.publishes().deliverTo(publishing);
+    health.forwards().deliverTo(publishing);
     health.copies().deliverTo(relay);
   }
 
@@ -180,6 +181,7 @@ public final class Replica {
     return switch (service) {
       case CONTROL -> health.control();
       case BULK -> health.bulk();
+      case FORWARD -> health.forwarding();
       case RELAY -> relay;
       case RECOVERY -> witnesses;
       case CALL_BACK -> callBacks;
@@ -244,6 +246,7 @@ public final class Replica {
   /** Acts on all input since the last turn, and returns the latest time for the next. */
   public long turn(long nowNanos) {
     long next = health.turn(nowNanos);
+    if (levels.allows(FeatureLevel.RELEASE_0_6)) health.forwarding().turn(nowNanos);
     wan.setSlack(health.slackNanos());
     wan.advance(nowNanos);
     callBacks.turn(nowNanos);
