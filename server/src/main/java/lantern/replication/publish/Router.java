@@ -68,7 +68,12 @@ final class Router {
       var tunnel = partners.towards(lane.home(), nowNanos);
       return tunnel == null ? null : new Next(tunnel.link, tunnel, Scope.ANY_WAY);
     }
-    var link = leaders.leader(lane.number(), nowNanos).map(health.publishes()::link).orElse(null);
+    var leader = leaders.leader(lane.number(), nowNanos);
+    var link =
+        leader
+            .map(health.forwards()::link)
+            .or(() -> leader.map(health.publishes()::link))
+            .orElse(null);
     return link == null ? null : new Next(link, null, Scope.LEADER_ONLY);
   }
 
