@@ -30,6 +30,9 @@ public final class Delivery {
   private static final int TICKS_PER_REVIEW = 5;
   private static final int SAMPLE_EACH_ROUND = 6;
 
+  /** A larger event fills packets by itself, so holding it back would only make a burst. */
+  private static final int PACKET_BYTES = 1400;
+
   final Counts counts = new Counts();
 
   final TopicFeeds feeds;
@@ -160,8 +163,10 @@ public final class Delivery {
    * Whether a new event is to wait for its session's next review, or for any earlier write. A write
    * costs far more than a frame, so a backlog that went out as it came would crowd out live events.
    */
-  boolean leavesForReview(HomeStanding home) {
-    if (!home.isCatchingUp() || tails.isStrained(0)) return false;
+  boolean leavesForReview(TopicFeed feed) {
+    if (!feed.home.isCatchingUp() || tails.isStrained(0)) return false;
+    var newest = feed.after(feed.epoch(), feed.head() - 1);
+    if (newest == null || newest.data().length > PACKET_BYTES) return false;
     roundsOwed = TICKS_PER_REVIEW;
     return true;
   }

@@ -307,7 +307,7 @@ public final class Session extends Bag.Member {
   void enqueue(Subscription subscription, Cause cause) {
     due = delivery.due.addLast(due, subscription);
     if (!canSend() || (cause == Cause.SHORT_REPLAY && paging.hasPagesOnTheWay())) return;
-    if (cause == Cause.NEWS && delivery.leavesForReview(subscription.feed.home)) return;
+    if (cause == Cause.NEWS && delivery.leavesForReview(subscription.feed)) return;
     delivery.enqueue(this, cause == Cause.NEWS);
   }
 
