@@ -51,6 +51,8 @@ public final class Health implements Endpoint {
   private final ReplicaId self;
   private final Mesh control;
   private final Mesh bulk;
+  private final Mesh forwarding;
+  private final Channel forwards;
   private final Channel heartbeats;
   private final Channel consensus;
   private final Channel publishes;
@@ -92,6 +94,8 @@ public final class Health implements Endpoint {
     bulk = new Mesh(self, ids, network, Service.BULK, this::graceNanos, nowNanos);
     publishes = bulk.openChannel();
     copies = bulk.openChannel();
+    forwarding = new Mesh(self, ids, network, Service.FORWARD, this::graceNanos, nowNanos);
+    forwards = forwarding.openChannel();
     var region = topology.regionOf(self);
     var homeLanes = lanes.stream().filter(lane -> lane.id().home().equals(region)).toList();
     chokes = new Chokes(ids.size(), nowNanos);
@@ -108,6 +112,7 @@ public final class Health implements Endpoint {
   private void list(List<ReplicaId> ids, long nowNanos) {
     control.list(ids, nowNanos);
     bulk.list(ids, nowNanos);
+    forwarding.list(ids, nowNanos);
     neighbours.list(ids);
     chokes.setNeighbours(ids.size());
   }
@@ -124,6 +129,15 @@ public final class Health implements Endpoint {
 
   public Channel consensus() {
     return consensus;
+  }
+
+  /** The connections for publishes alone. 0.5.0 has none, so the caller gives them their turns. */
+  public Mesh forwarding() {
+    return forwarding;
+  }
+
+  public Channel forwards() {
+    return forwards;
   }
 
   public Channel publishes() {
