@@ -48,6 +48,10 @@ public final class Metronome {
 
   /** By then the stage before this one has had its part of the next beat. */
   public long offbeatAtNanos() {
-    return dueAtNanos + beatNanos / 2;
+    return dueAtNanos + halfNanos();
+  }
+
+  public long halfNanos() {
+    return beatNanos / 2;
   }
 }

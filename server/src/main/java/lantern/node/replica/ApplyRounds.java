@@ -47,6 +47,11 @@ final class ApplyRounds {
     return apply(nowNanos) ? nowNanos : Long.MAX_VALUE;
   }
 
+  boolean isAnyLed() {
+    for (var lane : homeLanes) if (isLed.test(lane.id())) return true;
+    return false;
+  }
+
   private boolean isAnyWaiting() {
     for (int i = 0; i < lanes.size() && !isOwed; i++) {
       var lane = lanes.get(i);

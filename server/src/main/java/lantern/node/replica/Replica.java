@@ -308,6 +308,10 @@ public final class Replica {
     return !(phase instanceof Phase.Draining) && health.unreadiness() != Stall.HUNG_DISK;
   }
 
+  public boolean leadsAny() {
+    return rounds.isAnyLed();
+  }
+
   public boolean isSick() {
     return health.isSick();
   }

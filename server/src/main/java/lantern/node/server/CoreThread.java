@@ -1,24 +1,17 @@
 package lantern.node.server;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
-import lantern.node.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that owns cores. It takes all waiting input, and then runs one turn. */
@@ -26,36 +19,18 @@ final class CoreThread {
   private static final System.Logger LOG = System.getLogger(CoreThread.class.getName());
   private static final int BROKEN_EXIT_CODE = 70;
 
-  /** Sockets are read at least this often, so that no flood of publishes can hide a neighbour. */
-  private static final long TASKS_MAX_MILLIS = 2;
-
-  /** Waking and flushing cost more than a message does, so under load input waits for company. */
-  private static final long TURN_EVERY_NANOS = MICROSECONDS.toNanos(700);
-
-  /** So many may follow each other at once, which is all that a lone publish needs. */
-  private static final int TURNS_AT_ONCE = 16;
-
-  private final EventLoop loop;
+  private final PacedLoop loop;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final Runnable runTurn = () -> guarded(this::turn);
   private @Nullable LongUnaryOperator turn;
   private @Nullable ScheduledFuture<?> timer;
   private long timerAtNanos;
-  private long pacedUntilNanos = System.nanoTime();
 
   CoreThread(String name) {
-    var threads = new DefaultThreadFactory(name, true);
-    this.loop =
-        new SingleThreadIoEventLoop(
-            null,
-            threads,
-            Sockets.ioHandler(),
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASKS_MAX_MILLIS);
+    this.loop = new PacedLoop(name);
   }
 
-  EventLoop loop() {
+  PacedLoop loop() {
     return loop;
   }
 
@@ -86,6 +61,7 @@ final class CoreThread {
   private void submit(Runnable task) {
     try {
       loop.execute(task);
+      loop.rouse();
     } catch (RejectedExecutionException e) {
       if (!loop.isShuttingDown()) throw e;
     }
@@ -114,19 +90,12 @@ final class CoreThread {
     turnQueued.set(false);
     if (turn == null) return;
     long nextNanos = turn.applyAsLong(nowNanos);
-    pace(nowNanos);
 
     if (timer != null && timerAtNanos <= nextNanos) return;
     if (timer != null) timer.cancel(false);
     timerAtNanos = nextNanos;
     // Scheduled even when due at once, so that sockets are read between turns.
     timer = loop.schedule(this::ring, nextNanos - System.nanoTime(), NANOSECONDS);
-  }
-
-  private void pace(long nowNanos) {
-    pacedUntilNanos =
-        Math.max(pacedUntilNanos, nowNanos - TURNS_AT_ONCE * TURN_EVERY_NANOS) + TURN_EVERY_NANOS;
-    LockSupport.parkNanos(pacedUntilNanos - System.nanoTime());
   }
 
   private void ring() {

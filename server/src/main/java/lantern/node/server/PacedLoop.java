@@ -1,0 +1,65 @@
+package lantern.node.server;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.locks.LockSupport;
+import lantern.base.peer.Metronome;
+import lantern.node.net.Sockets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop that, under load, naps where no socket can wake it. Waking and flushing cost more
+ * than a message does, so messages wait in the kernel for company. Timers are still on time.
+ */
+final class PacedLoop extends SingleThreadIoEventLoop {
+  static final long QUICKEST_PACE_NANOS = MICROSECONDS.toNanos(700);
+
+  /** Sockets are read at least this often, so that no flood of tasks can hide a neighbour. */
+  private static final long TASKS_MAX_MILLIS = 2;
+
+  /** So many may follow each other with no nap, which is all that a lone publish needs. */
+  private static final int ROUNDS_AT_ONCE = 16;
+
+  private long paceNanos = QUICKEST_PACE_NANOS;
+  private long spentUntilNanos = System.nanoTime();
+  private volatile @Nullable Thread napping;
+
+  PacedLoop(String name) {
+    super(
+        null,
+        new DefaultThreadFactory(name, true),
+        Sockets.ioHandler(),
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASKS_MAX_MILLIS);
+  }
+
+  /** Naps end at multiples of this. Call it on the loop. */
+  void setPace(long nanos) {
+    paceNanos = nanos;
+  }
+
+  /** Has a task that was just handed over run without waiting for a nap to end. */
+  void rouse() {
+    LockSupport.unpark(napping);
+  }
+
+  @Override
+  protected int runIo() {
+    long nowNanos = System.nanoTime();
+    spentUntilNanos =
+        Math.clamp(spentUntilNanos, nowNanos - ROUNDS_AT_ONCE * paceNanos, nowNanos) + paceNanos;
+    if (spentUntilNanos > nowNanos) nap(Metronome.next(paceNanos, nowNanos) - nowNanos);
+    return super.runIo();
+  }
+
+  private void nap(long nanos) {
+    // In this order, a task either is seen here or ends the nap.
+    napping = Thread.currentThread();
+    if (!hasTasks()) LockSupport.parkNanos(Math.min(nanos, delayNanos(ticker().nanoTime())));
+    napping = null;
+  }
+}
