@@ -59,7 +59,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   private void nap(long nanos) {
     // In this order, a task either is seen here or ends the nap.
     napping = Thread.currentThread();
-    if (!hasTasks()) LockSupport.parkNanos(Math.min(nanos, delayNanos(ticker().nanoTime())));
+    if (!hasTasks()) LockSupport.parkNanos(Math.min(nanos, deadlineNanos() - ticker().nanoTime()));
     napping = null;
   }
 }
