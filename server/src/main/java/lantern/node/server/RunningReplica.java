@@ -69,6 +69,9 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   private final Replica replica;
   private final PublishInbox publishes;
 
+  /** A commit passes through its leader several times, but through a follower only once. */
+  private final long followersPaceNanos;
+
   private volatile Map<Region, Standing> standings = Map.of();
   private volatile boolean ready;
   private volatile boolean sick;
@@ -113,6 +116,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             System::currentTimeMillis,
             System.nanoTime());
     var beat = Metronome.of(topology, topology.regionOf(self));
+    this.followersPaceNanos = beat.halfNanos();
     this.publishes = new PublishInbox(replica::publish, beat, core::wake);
   }
 
@@ -161,6 +165,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     disk.flush();
     network.flush();
     indexes.flush();
+    core.loop().setPace(replica.leadsAny() ? PacedLoop.QUICKEST_PACE_NANOS : followersPaceNanos);
     if (nowNanos >= showAtNanos) show(nowNanos);
     return nextNanos;
   }
