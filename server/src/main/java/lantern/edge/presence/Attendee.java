@@ -142,12 +142,10 @@ public final class Attendee {
 
   // What the watches of its rosters bring.
 
-  /** Returns whether it is still in that room. */
-  boolean watching(Topic roster) {
-    if (!(find(it -> it.roster.equals(roster)) instanceof Joined room)) return false;
+  void watching(Topic roster) {
+    if (!(find(it -> it.roster.equals(roster)) instanceof Joined room)) return;
     room.isWatching = true;
     update(room);
-    return rooms.contains(room);
   }
 
   /** Returns the topic under which the client is to be sent this roster, or null for none. */

@@ -2,12 +2,12 @@ package lantern.edge.presence;
 
 import java.util.ArrayList;
 import java.util.List;
-import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Session;
 import lantern.edge.delivery.Start;
+import lantern.edge.delivery.WatchPace;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,13 +52,11 @@ public final class RosterWatches {
   /** Call it with each of the session's frames. If it takes one, that must not be sent. */
   public boolean takes(Frame frame) {
     switch (frame) {
-      case Frame.Subscribed it when it.topic().isHidden() -> {
-        boolean isLeft = unwatched.contains(it.topic().name());
-        if (!isLeft && attendee.watching(it.topic()) && it.head() > 0 && it.at().seq() == it.head())
-          stepBack(it);
+      case Frame.Watching it when it.topic().isHidden() -> attendee.watching(it.topic());
+      case Frame.NoValue it when it.topic().isHidden() -> {
+        if (it.reason() != Frame.Absence.UNUSED) attendee.noteExpired(it.topic());
       }
-      case Frame.Reset it when it.topic().isHidden() -> attendee.noteExpired(it.topic());
-      case Frame.Published it when it.topic().isHidden() -> {
+      case Frame.Value it when it.topic().isHidden() -> {
         if (attendee.take(it.topic(), it.data()) instanceof Topic to) wire.putRoster(to, it.data());
       }
       case Frame.Failure it when refusals.remove(it) -> wire.putRefusedJoin(it);
@@ -73,19 +71,12 @@ public final class RosterWatches {
   }
 
   void watch(Topic roster) {
-    session.subscribe(roster, new Start.Latest());
+    session.subscribe(roster, new Start.Newest(new Start.Latest(), WatchPace.AT_ONCE));
   }
 
   void unwatch(Topic roster) {
     unwatched.add(roster.name());
     session.unsubscribe(roster);
-  }
-
-  /** To the roster that was stored before it subscribed. */
-  private void stepBack(Frame.Subscribed from) {
-    unwatch(from.topic());
-    session.subscribe(
-        from.topic(), new Start.After(new Cursor(from.at().epoch(), from.head() - 1)));
   }
 
   private static boolean isHidden(String topic) {
