@@ -145,6 +145,7 @@ public final class ClientWire {
 
   /** Says that nothing more will be written. */
   public void endOutput() {
+    writeBuffer.burst.sendIfItHolds(this);
     var duplex = (DuplexChannel) channel;
     // A proxy that has pooled the connection may notice only the FIN, and not TLS's own goodbye.
     if (tls != null) tls.closeOutbound().addListener(_ -> duplex.shutdownOutput());
@@ -199,11 +200,17 @@ public final class ClientWire {
 
   private void writeGathered() {
     gathered.flip();
+    SealedBurst burst = writeBuffer.burst;
+    burst.sendIfItHolds(this);
+    boolean mayWait =
+        burst.isOpen() && overflow == null && gathered.limit() <= WriteBuffer.SMALL_BYTES;
     try {
       if (tls == null) {
         write(gathered);
-      } else if (tls.seal(writeBuffer.bufferAlone, writeBuffer.records.clear())) {
-        write(writeBuffer.records.flip());
+      } else if (tls.seal(
+          writeBuffer.bufferAlone, mayWait ? burst.room() : writeBuffer.records.clear())) {
+        if (mayWait) burst.add(this);
+        else write(writeBuffer.records.flip());
       } else {
         blocked = true;
         channel.eventLoop().execute(channel::close);
@@ -214,7 +221,7 @@ public final class ClientWire {
   }
 
   /** Netty gets what the socket does not take now, and with it the job of waiting for room. */
-  private void write(ByteBuffer bytes) {
+  void write(ByteBuffer bytes) {
     if (socket != null && (tls == null || !tls.hasQueuedWrites())) socket.send(bytes);
     if (bytes.hasRemaining()) queue(bytes);
   }
