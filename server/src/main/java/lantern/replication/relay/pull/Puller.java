@@ -52,6 +52,9 @@ public final class Puller {
 
   private record Snapshotting(SnapshotPull pull) implements State {}
 
+  /** A lane that is no further behind needs its whole window, for bursts and for lost pieces. */
+  private static final long LIVE_MILLIS = 1500;
+
   private final RelayContext context;
   private final LocalLane localLane;
   private final Bulletins bulletins;
@@ -415,6 +418,8 @@ public final class Puller {
 
   /** Receiving costs the hosts too, so it asks only for what the pace will soon let it store. */
   private long windowBytes(RemoteSource source) {
+    long behindMillis = source.clockMillis() - localLane.lane().committed().clockMillis();
+    if (behindMillis <= LIVE_MILLIS) return reassembly.window().bytes();
     long laneRate = source.advert() instanceof Advert advert ? advert.rate() : 0;
     long nanos = source.link().roundTripNanos() + RelayTiming.POLL_NANOS;
     return Math.min(reassembly.window().bytes(), context.pace().passesWithin(nanos, laneRate));

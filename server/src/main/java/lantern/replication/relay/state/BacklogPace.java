@@ -21,6 +21,9 @@ public final class BacklogPace {
   /** No stream saves up more time than this, or waits longer for one entry. */
   private static final long HORIZON_NANOS = MILLISECONDS.toNanos(500);
 
+  /** An unused rate is kept this long, which outlasts a wait for lost pieces. */
+  private static final long FORGET_NANOS = MILLISECONDS.toNanos(3000);
+
   /** In bytes a second. The rate starts at the most, so a backlog waits only once hosts queue. */
   private static final double MAX_RATE = 100e6;
 
@@ -78,10 +81,14 @@ public final class BacklogPace {
     if (paid.perSecond(nowNanos) < 2 * trifle)
       calmNanos -= (delayNanos - calmNanos) * Math.expm1(-elapsedNanos / CALM_MEMORY_NANOS);
 
-    if (room < 0) rate = Math.min(rate, paid.perSecond(nowNanos));
+    // A chance delay must not leave a lane that has one lost piece behind it with no rate at all.
+    double used = Math.max(paid.perSecond(nowNanos), Math.max(trifle, free.perSecond(nowNanos)));
+    if (room < 0) rate = Math.min(rate, used);
     double doublings = Math.min(1, elapsedNanos / DOUBLING_NANOS);
     // What is added evens out the speeds of replicas that fill the same queues.
     double next = rate * Math.pow(2, room * doublings) + trifle * doublings;
+    // A rate that rose unused would let all that waits behind a lost piece through at once.
+    if (rate > 2 * used) next = Math.min(next, rate);
     rate = isInUse(nowNanos) ? Math.clamp(next, trifle, MAX_RATE) : MAX_RATE;
   }
 
@@ -123,7 +130,7 @@ public final class BacklogPace {
 
     public void pay(long bytes, long nowNanos) {
       paid.add(bytes, nowNanos);
-      inUseUntilNanos = nowNanos + 2 * HORIZON_NANOS;
+      inUseUntilNanos = nowNanos + FORGET_NANOS;
       long fromNanos = Math.max(spentUntilNanos, nowNanos - RelayTiming.FAST_NANOS);
       long costNanos = (long) ((double) bytes * 1e9 / rate);
       spentUntilNanos = Math.min(fromNanos + costNanos, nowNanos + HORIZON_NANOS);
