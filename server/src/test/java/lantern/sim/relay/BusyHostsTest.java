@@ -34,22 +34,21 @@ class BusyHostsTest {
   void aRegionThatCatchesUpOnThinNetworksGoesOnCommitting() {
     start(6, FEED);
     limit(HostCosts::limitNetwork);
-    assertHeals(20, Duration.ZERO);
+    assertHeals(20);
   }
 
   @Test
   void soDoesOneWithFewProcessors() {
     start(6, FEED);
     limit(HostCosts::limitProcessor);
-    assertHeals(20, Duration.ZERO);
+    assertHeals(20);
   }
 
-  /** To save memory its hosts are so thin that a link's first guess, of 1 MB/s, fills them. */
   @Test
   void aCutOfFiveMinutesHealsByTheSameRule() {
-    start(3, FEED / 5);
+    start(3, FEED / 2);
     limit(HostCosts::limitNetwork);
-    assertHeals(300, Duration.ofSeconds(2));
+    assertHeals(300);
   }
 
   @Test
@@ -113,11 +112,11 @@ class BusyHostsTest {
     for (var machine : far) limit.accept(machine.costs, (long) (HEADROOM * need));
   }
 
-  private void assertHeals(int cutSeconds, Duration untilPublishes) {
+  private void assertHeals(int cutSeconds) {
     var heal = feeds.cut(0, 1);
     feeds.run(cutSeconds);
     heal.run();
-    world.time.after(untilPublishes.toNanos(), () -> keepPublishing(far));
+    keepPublishing(far);
     long floorMillis = (long) (1000 * cutSeconds / (HEADROOM - 1));
     assertLiveWithin(far, 2 * floorMillis);
     assertPublishesWereQuick();
