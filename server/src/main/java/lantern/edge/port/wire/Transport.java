@@ -1,5 +1,7 @@
 package lantern.edge.port.wire;
 
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
@@ -52,6 +54,13 @@ public enum Transport {
     return switch (this) {
       case EPOLL -> new EpollServerSocketChannel();
       case NIO -> new NioServerSocketChannel();
+    };
+  }
+
+  public Class<? extends Channel> socketType() {
+    return switch (this) {
+      case EPOLL -> EpollSocketChannel.class;
+      case NIO -> NioSocketChannel.class;
     };
   }
 
