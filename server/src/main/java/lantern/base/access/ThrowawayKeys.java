@@ -22,7 +22,8 @@ public record ThrowawayKeys(Access access, Mint mint, SslContext accepting, SslC
           void refresh() {}
         };
     var root = Authority.create();
-    var issued = new Authority(inMemory(root.cert()), inMemory(root.key())).issue(List.of("localhost"));
+    var issued =
+        new Authority(inMemory(root.cert()), inMemory(root.key())).issue(List.of("localhost"));
     var cert = inMemory(issued.cert()).certificates().getFirst();
     var accepting = SslContextBuilder.forServer(inMemory(issued.key()).privateKey(), cert);
     var dialling = SslContextBuilder.forClient().endpointIdentificationAlgorithm(null);

@@ -28,10 +28,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import lantern.base.access.Origins;
 import lantern.base.access.ThrowawayKeys;
-import lantern.base.meter.Meters;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.HeapPlan;
+import lantern.base.meter.Meters;
 import lantern.base.seal.SealDesk;
 import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Freshness.Standing;
@@ -42,14 +42,16 @@ import lantern.edge.port.wire.Transport;
 public final class Rehearsal {
   private static final System.Logger LOG = System.getLogger(Rehearsal.class.getName());
 
-  /** Enough for what runs once for each viewer to pass the compiler's threshold in jvm.options. */
+  /** Enough for what runs once for each viewer to be called over 1,000 times. */
   private static final int WAVES = 32;
 
   private static final int VIEWERS_A_WAVE = 48;
   private static final int PUBLISHERS_A_WAVE = 3;
 
   /** The most by which it can lengthen a restart. */
-  private static final Duration LONGEST = Duration.ofSeconds(8);
+  private static final Duration READY_AFTER = Duration.ofSeconds(5);
+
+  private static final Duration LONGEST = Duration.ofSeconds(30);
 
   /** Sizes the limits of its port, which holds a few megabytes at a time. */
   private static final HeapPlan PLAN = HeapPlan.ofGateway(256 << 20, 1);
@@ -62,7 +64,7 @@ public final class Rehearsal {
     this.hasTls = hasTls;
   }
 
-  /** Returns whether it is over. If it fails, the process only starts cold. */
+  /** Returns whether to wait for it no longer. If it fails, the process only starts cold. */
   public static BooleanSupplier start(boolean hasTls) {
     long startNanos = System.nanoTime();
     Runnable task =
@@ -76,7 +78,7 @@ public final class Rehearsal {
           }
         };
     Thread thread = Thread.ofPlatform().name("rehearsal").daemon().start(task);
-    return () -> !thread.isAlive();
+    return () -> System.nanoTime() - startNanos > READY_AFTER.toNanos() || !thread.isAlive();
   }
 
   /** Returns in how many waves every client was served. */

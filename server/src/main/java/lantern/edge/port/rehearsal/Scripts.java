@@ -47,7 +47,7 @@ record Scripts(StagedTopics topics, IntFunction<String> tokenOf) {
     }
     return List.of(
         new Step(List.of(bytes(UPGRADE)), "\r\n\r\n"),
-        new Step(frames, "\"live\""),
+        new Step(frames, "\"status\""),
         new Step(List.of(frame("{'type':'unsubscribe','topic':''}")), "unsubscribed"));
   }
 

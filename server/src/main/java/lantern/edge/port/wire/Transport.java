@@ -1,7 +1,5 @@
 package lantern.edge.port.wire;
 
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
@@ -14,6 +12,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /** All that differs between Linux and other systems. */

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RehearsalTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void everyStagedViewerGoesLiveAndEveryPublishIsStored(boolean hasTls) throws Exception {
+  void everyStagedViewerIsSubscribedAndEveryPublishIsStored(boolean hasTls) throws Exception {
     assertEquals(3, new Rehearsal(hasTls).play(3, System.nanoTime() + MINUTES.toNanos(1)));
   }
 
