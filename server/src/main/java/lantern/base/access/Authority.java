@@ -57,9 +57,12 @@ public final class Authority {
 
   /** Signs as the first certificate in the file. */
   public Authority(KeyFile cert, KeyFile key) {
-    List<X509Certificate> certificates = KeyBytes.read(cert).certificates();
-    this.certificate = certificates.getFirst();
-    this.key = KeyBytes.read(key).privateKeyOf(certificate);
+    this(KeyBytes.read(cert), KeyBytes.read(key));
+  }
+
+  Authority(KeyBytes cert, KeyBytes key) {
+    this.certificate = cert.certificates().getFirst();
+    this.key = key.privateKeyOf(certificate);
   }
 
   /** For a client that trusts the authorities in this file and no others. */

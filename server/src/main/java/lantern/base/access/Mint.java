@@ -33,12 +33,14 @@ public final class Mint {
   /** Empty if the config holds only public keys. While two secrets overlap, the new one signs. */
   public static Optional<Mint> of(Config.Auth auth) {
     if (!(auth.keys() instanceof TokenKeys.HmacSecret secret)) return Optional.empty();
-    KeyFile file = secret.files().getLast();
+    return Optional.of(ofSecret(KeyBytes.read(secret.files().getLast()), auth.parties()));
+  }
+
+  static Mint ofSecret(KeyBytes secret, Config.Parties parties) {
     try {
-      var signer = new MACSigner(KeyBytes.read(file).secret());
-      return Optional.of(new Mint(JWSAlgorithm.HS256, signer, auth.parties()));
+      return new Mint(JWSAlgorithm.HS256, new MACSigner(secret.secret()), parties);
     } catch (JOSEException e) {
-      throw file.mistake(String.valueOf(e.getMessage()));
+      throw secret.file().mistake(String.valueOf(e.getMessage()));
     }
   }
 
