@@ -8,6 +8,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lantern.base.access.Origins;
@@ -38,6 +39,7 @@ public final class GatewayServer {
   private final FirstSearch search;
   private final ClientPort port;
   private final GatewayAdmin admin;
+  private final BooleanSupplier isWarm;
   private volatile boolean stopping;
 
   private GatewayServer(
@@ -45,6 +47,7 @@ public final class GatewayServer {
       throws IOException {
     this.config = config;
     this.security = Security.open(config);
+    this.isWarm = WarmUp.start(config);
     var topology = config.topology();
     String name = Notation.hostAndPort(adminAddress);
     links = linksOf(config, region, name, security, this::census);
@@ -146,6 +149,7 @@ public final class GatewayServer {
                           + "their peer ports, and peer_tls"));
     }
     if (!security.hasKeys()) return Optional.of("it has no token keys; check auth.jwks_url");
+    if (!isWarm.getAsBoolean()) return Optional.of("it is warming up");
     return search.notReady(System.nanoTime());
   }
 

@@ -63,6 +63,7 @@ public final class Server {
     var binding = new Binding(bindHost, book);
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
     var security = Security.open(config, self);
+    var isWarm = WarmUp.start(config);
     disk = Disk.open(data, config.cluster(), self, topology, core::wake);
     book.keepIn(addressFile);
     indexes =
@@ -78,6 +79,7 @@ public final class Server {
     var others = OtherColumns.start(config, self, disk.column(), security.peerTls(), book);
     replica =
         new RunningReplica(core, config, self, disk, indexes, others, security.peerTls(), book);
+    replica.notReadyUntil(isWarm);
     var taken = others.map(OtherColumns::upstream);
     var sources = Stream.concat(taken.stream(), Stream.of(indexes.topics()));
     var topics = new ServedTopics(System::nanoTime, sources.toArray(TopicSource[]::new));
