@@ -12,6 +12,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /** All that differs between Linux and other systems. */
@@ -52,6 +53,13 @@ public enum Transport {
     return switch (this) {
       case EPOLL -> new EpollServerSocketChannel();
       case NIO -> new NioServerSocketChannel();
+    };
+  }
+
+  public Class<? extends Channel> socketType() {
+    return switch (this) {
+      case EPOLL -> EpollSocketChannel.class;
+      case NIO -> NioSocketChannel.class;
     };
   }
 
