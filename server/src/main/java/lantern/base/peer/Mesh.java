@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
 import lantern.base.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +16,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Mesh implements Endpoint {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-  private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(450);
-  private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(1500);
   private static final long HIGHER_WAITS_NANOS = MILLISECONDS.toNanos(600);
 
   /** Sent by the dialler, so that the other end learns of the link. Channels count from 1. */
   private static final byte[] HELLO = {0};
+
+  /** The failure detector's part. */
+  public interface Liveness {
+    /** How long a link has been silent, leaving out any time for which it was allowed to be. */
+    long silenceNanos(Link link, long nowNanos);
+
+    boolean isDead(Link link, long nowNanos);
+
+    /** How long a connection to that neighbour may go unused. */
+    long keepAliveNanos(ReplicaId id);
+  }
 
   private static final class Slot {
     @Nullable Link link;
@@ -34,26 +42,23 @@ public final class Mesh implements Endpoint {
   private final ReplicaId self;
   private final Network network;
   private final Service service;
-  private final LongUnaryOperator graceNanos;
+  private final Liveness liveness;
   private final Map<ReplicaId, Slot> slots = new LinkedHashMap<>();
   private final List<Channel> channels = new ArrayList<>();
   private boolean isDialling;
   private long tickAtNanos;
 
-  /**
-   * @param graceNanos given the time, how much longer than usual a silence must be to count
-   */
   public Mesh(
       ReplicaId self,
       List<ReplicaId> neighbours,
       Network network,
       Service service,
-      LongUnaryOperator graceNanos,
+      Liveness liveness,
       long nowNanos) {
     this.self = self;
     this.network = network;
     this.service = service;
-    this.graceNanos = graceNanos;
+    this.liveness = liveness;
     this.tickAtNanos = nowNanos;
     list(neighbours, nowNanos);
   }
@@ -92,8 +97,7 @@ public final class Mesh implements Endpoint {
   public long turn(long nowNanos) {
     if (nowNanos >= tickAtNanos) {
       tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
-      long giveUpNanos = GIVE_UP_NANOS + graceNanos.applyAsLong(nowNanos);
-      slots.forEach((id, slot) -> tick(id, slot, giveUpNanos, nowNanos));
+      slots.forEach((id, slot) -> tick(id, slot, nowNanos));
     }
     if (isDialling) greet(nowNanos);
     return tickAtNanos;
@@ -107,7 +111,7 @@ public final class Mesh implements Endpoint {
     var held = slot.link;
     if (held != null && !held.equals(link)) {
       boolean works =
-          slot.greeted && held.isUp() && held.silenceNanos(nowNanos) < HIGHER_WAITS_NANOS;
+          slot.greeted && held.isUp() && liveness.silenceNanos(held, nowNanos) < HIGHER_WAITS_NANOS;
       boolean isStale = link.roundTripNanos() + link.queueDelayNanos() > HIGHER_WAITS_NANOS;
       if (works && (isStale || (slot.isOwnDial && self.compareTo(link.peer()) < 0))) {
         link.close();
@@ -119,16 +123,16 @@ public final class Mesh implements Endpoint {
     connect(slot, link);
   }
 
-  private void tick(ReplicaId id, Slot slot, long giveUpNanos, long nowNanos) {
+  private void tick(ReplicaId id, Slot slot, long nowNanos) {
     var link = slot.link;
-    if (link != null && link.silenceNanos(nowNanos) > giveUpNanos) link.close();
+    if (link != null && liveness.isDead(link, nowNanos)) link.close();
     if (link != null && link.isClosed()) {
       slot.link = null;
       slot.greeted = false;
       slot.dialAtNanos = nowNanos + waitNanos(id);
     }
     if (slot.link != null) {
-      slot.link.keepAlive(KEEP_ALIVE_NANOS, nowNanos);
+      slot.link.keepAlive(liveness.keepAliveNanos(id), nowNanos);
     } else if (nowNanos >= slot.dialAtNanos) {
       slot.link = network.dial(id, service);
       slot.isOwnDial = true;

@@ -1,6 +1,9 @@
 package lantern.replication.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static lantern.replication.health.FailureDetector.LATE_NANOS;
+import static lantern.replication.health.FailureDetector.OVERDUE_NANOS;
+import static lantern.replication.health.FailureDetector.SILENT_NANOS;
 
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +11,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import lantern.base.cluster.Layout;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
@@ -29,16 +34,14 @@ public final class Health implements Endpoint {
   private static final System.Logger LOG = System.getLogger(Health.class.getName());
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
-  /** While its work hardly waits there is little to judge. Otherwise it does so on every tick. */
-  private static final long JUDGE_NANOS = MILLISECONDS.toNanos(100);
+  /** The fast beat. While its work hardly waits it is judged as often, and if idle it ticks so. */
+  private static final long BEAT_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Just over the time between a lane's no-op entries, which then serve in its place. */
-  private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(110);
+  /** Bytes that were sent this shortly before a beat serve in its place. */
+  private static final long JUST_SENT_NANOS = MILLISECONDS.toNanos(30);
 
-  /** A puller that hears too few stops at the first, before it is replaced at the second. */
-  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(240);
-
-  private static final long SILENT_NANOS = MILLISECONDS.toNanos(400);
+  /** The longest that a neighbour goes without a word on any connection. */
+  public static final long REST_NANOS = FailureDetector.REST_NANOS;
 
   /** No publish waits longer for its answer, so a link that is further behind is of no use. */
   private static final long MAX_QUEUED_NANOS = MILLISECONDS.toNanos(5000);
@@ -47,6 +50,8 @@ public final class Health implements Endpoint {
 
   /** How many more viewers a well neighbour can take in each second, and hardly notice. */
   private static final int ARRIVALS_PER_SECOND = 500;
+
+  private record SentBeat(Link link, Attention attention) {}
 
   private final ReplicaId self;
   private final Mesh control;
@@ -58,13 +63,15 @@ public final class Health implements Endpoint {
   private final Channel publishes;
   private final Channel copies;
   private final Channel routing;
+  private final Layout layout;
+  private final FailureDetector detector;
   private final Neighbours neighbours;
   private final Chokes chokes;
   private final Pauses pauses;
   private final Vitals vitals;
   private final HostJudge judge;
   private final Placement placement;
-  private final Map<ReplicaId, Link> toldOn = new HashMap<>();
+  private final Map<ReplicaId, SentBeat> toldOn = new HashMap<>();
   private HealthBeat told = HealthBeat.UNHEARD;
   private boolean isServing;
   private Stall shownSickness = Stall.NONE;
@@ -77,8 +84,9 @@ public final class Health implements Endpoint {
   private Usual usual;
   private int arrivalsPerSecond;
   private long version;
+  private long tickNanos = TICK_NANOS;
   private long tickAtNanos;
-  private long judgeAtNanos;
+  private long beatAtNanos;
   private long toldAtNanos;
 
   public Health(
@@ -86,26 +94,29 @@ public final class Health implements Endpoint {
     this.self = self;
     var ids = topology.neighbours(self);
     neighbours = new Neighbours(self, ids);
-    control = new Mesh(self, ids, network, Service.CONTROL, this::graceNanos, nowNanos);
+    detector = new FailureDetector(this::graceNanos);
+    layout = topology.layout();
+    control = new Mesh(self, ids, network, Service.CONTROL, detector, nowNanos);
     heartbeats = control.openChannel();
     heartbeats.deliverTo(this);
     consensus = control.openChannel();
     routing = control.openChannel();
-    bulk = new Mesh(self, ids, network, Service.BULK, this::graceNanos, nowNanos);
+    bulk = new Mesh(self, ids, network, Service.BULK, detector, nowNanos);
     publishes = bulk.openChannel();
     copies = bulk.openChannel();
-    forwarding = new Mesh(self, ids, network, Service.FORWARD, this::graceNanos, nowNanos);
+    forwarding = new Mesh(self, ids, network, Service.FORWARD, detector, nowNanos);
     forwards = forwarding.openChannel();
     var region = topology.regionOf(self);
     var homeLanes = lanes.stream().filter(lane -> lane.id().home().equals(region)).toList();
     chokes = new Chokes(ids.size(), nowNanos);
     pauses = new Pauses(nowNanos);
+    pauses.expectTurnsEvery(TICK_NANOS);
     vitals = new Vitals(homeLanes, lanes, nowNanos);
     judge = new HostJudge(nowNanos);
     placement = new Placement(self, neighbours, chokes, nowNanos);
     usual = neighbours.usual();
     tickAtNanos = nowNanos;
-    judgeAtNanos = nowNanos;
+    beatAtNanos = nowNanos;
     topology.follow(atNanos -> list(topology.neighbours(self), atNanos), nowNanos);
   }
 
@@ -113,6 +124,7 @@ public final class Health implements Endpoint {
     control.list(ids, nowNanos);
     bulk.list(ids, nowNanos);
     forwarding.list(ids, nowNanos);
+    detector.list(ids, nowNanos);
     neighbours.list(ids);
     chokes.setNeighbours(ids.size());
   }
@@ -216,17 +228,39 @@ public final class Health implements Endpoint {
     return isUnready && judge.isLagging() ? arrivalsPerSecond : 0;
   }
 
-  /** It has been heard too lately to be given up. */
+  /** Asks that neighbour for the fast beat. Call it again at least once a second. */
+  public void watch(ReplicaId id, long nowNanos) {
+    detector.need(id, nowNanos);
+  }
+
+  /** The same for all neighbours, and for their statuses too. */
+  public void beAlert(long nowNanos) {
+    detector.alert(nowNanos);
+  }
+
+  /** How closely a neighbour follows this replica. */
+  public Attention attentionOf(ReplicaId id) {
+    return detector.theirs(id);
+  }
+
+  /** Grows whenever a neighbour turns alert. */
+  public long alertsHeard() {
+    return detector.alertsHeard();
+  }
+
+  /** It has been heard too lately to be given up. One that is not watched may have rested since. */
   public boolean isHeard(ReplicaId id, long nowNanos) {
-    return silenceNanos(id, nowNanos) <= SILENT_NANOS + graceNanos(nowNanos);
+    return unexcusedNanos(id, nowNanos) <= SILENT_NANOS + graceNanos(nowNanos);
   }
 
   /**
    * Whether a message that a neighbour repeats, and that last came at that time, is overdue. The
    * time for which it may be queued behind bytes that are still arriving does not count, unless
-   * that neighbour's network is {@linkplain Chokes choked}.
+   * that neighbour's network is {@linkplain Chokes choked}. One that is half overdue gets the
+   * neighbour watched.
    */
   public boolean isOverdue(Link link, long cameAtNanos, long patienceNanos, long nowNanos) {
+    if (nowNanos - cameAtNanos > patienceNanos / 2) watch(link.peer(), nowNanos);
     long overNanos = nowNanos - cameAtNanos - patienceNanos;
     return overNanos > 0
         && (link.silenceNanos(nowNanos) > patienceNanos
@@ -277,6 +311,10 @@ public final class Health implements Endpoint {
   @Override
   public void receive(Link link, WireReader message, long nowNanos) {
     neighbours.said(link.peer(), HealthBeat.read(message));
+    var theirs = message.hasMore() ? message.choice(Attention.values()) : Attention.ALERT;
+    boolean hasRested = detector.theirs(link.peer()) == Attention.RESTING;
+    if (hasRested && theirs != Attention.RESTING) link.ping(nowNanos);
+    detector.noteTheirs(link.peer(), theirs);
   }
 
   /** Call it first in every turn, since it times the gaps between them. */
@@ -286,25 +324,49 @@ public final class Health implements Endpoint {
     vitals.turned(tickAtNanos, nowNanos);
     control.turn(nowNanos);
     bulk.turn(nowNanos);
-    if (nowNanos >= tickAtNanos) {
-      tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
-      listen(nowNanos);
-      vitals.tick(nowNanos);
-      if (nowNanos >= judgeAtNanos || !vitals.isCalm()) judge(nowNanos);
-      speak(nowNanos);
-    }
+    if (nowNanos >= tickAtNanos) tick(nowNanos);
     return tickAtNanos;
   }
 
-  private void listen(long nowNanos) {
+  private void tick(long nowNanos) {
+    boolean isBeat = nowNanos >= beatAtNanos;
+    beatAtNanos = nextMultiple(BEAT_NANOS, nowNanos);
+    // In a small region nearly every link has a duty, so resting would save nothing.
+    if (!isServing || !isLarge()) beAlert(nowNanos);
+    boolean isAnyLate = listen(nowNanos);
+    vitals.tick(pauses.usualGapNanos(), nowNanos);
+    if (isBeat || !vitals.isCalm()) judge(nowNanos);
+    for (var id : neighbours.ids()) speak(id, isBeat, nowNanos);
+    tickNanos = vitals.isIdle() && !isAnyLate ? BEAT_NANOS : TICK_NANOS;
+    pauses.expectTurnsEvery(tickNanos);
+    tickAtNanos = nextMultiple(tickNanos, nowNanos);
+  }
+
+  private static long nextMultiple(long periodNanos, long nowNanos) {
+    return (Math.floorDiv(nowNanos, periodNanos) + 1) * periodNanos;
+  }
+
+  private boolean isLarge() {
+    return neighbours.ids().size() + 1 >= layout.forwardingFrom();
+  }
+
+  /** Returns whether a neighbour that was heard until now is late. */
+  private boolean listen(long nowNanos) {
     long graceNanos = graceNanos(nowNanos);
+    boolean isAnyLate = false;
     int prompt = 0;
     int overdue = 0;
     for (var id : neighbours.ids()) {
-      long silenceNanos = silenceNanos(id, nowNanos);
+      if (neighbours.lanesLed(id).orElse(0) > 0 && neighbours.isHeard(id)) watch(id, nowNanos);
+      long silenceNanos = unexcusedNanos(id, nowNanos);
+      if (silenceNanos > LATE_NANOS && neighbours.isHeard(id)) {
+        isAnyLate = true;
+        if (detector.isNeeded(id, nowNanos)) beAlert(nowNanos);
+      }
       if (neighbours.setHeard(id, silenceNanos <= SILENT_NANOS + graceNanos)) version++;
-      var link = silenceNanos <= SILENT_NANOS ? heartbeats.link(id) : null;
-      chokes.note(id, link == null ? 0 : link.behindNanos(), TICK_NANOS, nowNanos);
+      var link =
+          silenceNanos <= SILENT_NANOS && detector.isWatched(id) ? heartbeats.link(id) : null;
+      chokes.note(id, link == null ? 0 : link.behindNanos(), tickNanos, nowNanos);
       if (silenceNanos == Long.MAX_VALUE) continue;
       if (silenceNanos > OVERDUE_NANOS + graceNanos) overdue++;
       else prompt++;
@@ -312,10 +374,10 @@ public final class Health implements Endpoint {
     boolean isOutnumbered = overdue > prompt + 1;
     if (isOutnumbered != mayBeSplit) version++;
     mayBeSplit = isOutnumbered;
+    return isAnyLate;
   }
 
   private void judge(long nowNanos) {
-    judgeAtNanos = (Math.floorDiv(nowNanos, JUDGE_NANOS) + 1) * JUDGE_NANOS;
     vitals.measureLags(nowNanos);
     var own = vitals.own(isServing, placement.duties());
     // Its own pauses may outlast its connections, and that makes it no better a host.
@@ -353,13 +415,25 @@ public final class Health implements Endpoint {
     version++;
   }
 
-  /** How long no bytes have come from it. The largest number if there is no connection. */
+  /**
+   * How long no bytes have come from it. The largest number if there is no connection. Asking keeps
+   * the neighbour watched.
+   */
   public long silenceNanos(ReplicaId id, long nowNanos) {
+    watch(id, nowNanos);
+    return leastOfLinks(id, link -> link.silenceNanos(nowNanos));
+  }
+
+  /** The same, leaving out the time for which it was allowed to rest. */
+  private long unexcusedNanos(ReplicaId id, long nowNanos) {
+    return leastOfLinks(id, link -> detector.silenceNanos(link, nowNanos));
+  }
+
+  private long leastOfLinks(ReplicaId id, ToLongFunction<Link> figure) {
     var link = heartbeats.link(id);
     var other = copies.link(id);
     if (link == null) return Long.MAX_VALUE;
-    return Math.min(
-        link.silenceNanos(nowNanos), (other == null ? link : other).silenceNanos(nowNanos));
+    return Math.min(figure.applyAsLong(link), figure.applyAsLong(other == null ? link : other));
   }
 
   private void writeHeartbeat(long nowNanos) {
@@ -372,25 +446,26 @@ public final class Health implements Endpoint {
             vitals.toTell(),
             vitals.diskStillNanos(),
             new HealthBeat.Load(placement.lanesLed(), viewers));
-    if (own.isNewsAfter(told, nowNanos - toldAtNanos)) {
+    // Among many, small news comes just in time to serve as the slow beat.
+    long smallNewsNanos = isLarge() ? REST_NANOS - 2 * BEAT_NANOS : REST_NANOS / 2;
+    if (own.isNewsAfter(told, nowNanos - toldAtNanos >= smallNewsNanos)) {
       told = own;
       toldAtNanos = nowNanos;
       toldOn.clear();
     }
   }
 
-  private void speak(long nowNanos) {
-    byte[] message = null;
-    for (var id : neighbours.ids()) {
-      var link = heartbeats.link(id);
-      if (link == null) continue;
-      var other = copies.link(id);
-      if (!link.equals(toldOn.put(id, link))) {
-        if (message == null) message = told.encode();
-        link.send(message, nowNanos);
-      } else if (other == null || other.idleNanos(nowNanos) >= HEARTBEAT_NANOS) {
-        link.keepAlive(HEARTBEAT_NANOS, nowNanos);
-      }
+  private void speak(ReplicaId id, boolean isBeat, long nowNanos) {
+    var attention = detector.attend(id, unexcusedNanos(id, nowNanos) > LATE_NANOS, nowNanos);
+    var link = heartbeats.link(id);
+    if (link == null) return;
+    var sent = new SentBeat(link, attention);
+    if (!sent.equals(toldOn.put(id, sent))) {
+      link.send(told.encode(attention), nowNanos);
+    } else if (isBeat
+        && attentionOf(id) != Attention.RESTING
+        && leastOfLinks(id, it -> it.idleNanos(nowNanos)) >= JUST_SENT_NANOS) {
+      link.ping(nowNanos);
     }
   }
 

@@ -2,7 +2,6 @@ package lantern.replication.health;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Objects;
 import lantern.base.peer.WireReader;
@@ -36,7 +35,6 @@ record HealthBeat(
   private static final Waits.Tolerance SMALL =
       new Waits.Tolerance(
           25, MICROSECONDS.toNanos(30), MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(30));
-  private static final long SMALL_NEWS_EVERY_NANOS = SECONDS.toNanos(1);
 
   /** The order is part of the peer format. */
   enum State {
@@ -67,24 +65,25 @@ record HealthBeat(
         in.hasMore() ? new Load(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE)) : null);
   }
 
-  byte[] encode() {
+  /** What the sender asks of this one neighbour follows the beat. */
+  byte[] encode(Attention attention) {
     var out = new WireWriter().flag(isBusy).number(0).choice(state).number(duties);
     waits.write(out.number(sickAtNanos));
     out.number(diskStillNanos);
-    if (load != null) out.number(load.lanesLed).number(load.viewers);
+    if (load != null) out.number(load.lanesLed).number(load.viewers).choice(attention);
     return out.toBytes();
   }
 
   /**
-   * @param toldNanos how long ago the other was sent
+   * @param isSmallDue whether a small change is worth telling by now
    */
-  boolean isNewsAfter(HealthBeat told, long toldNanos) {
+  boolean isNewsAfter(HealthBeat told, boolean isSmallDue) {
     return isBusy != told.isBusy
         || state != told.state
         || duties != told.duties
         || !Objects.equals(load, told.load)
         || sickAtNanos != told.sickAtNanos
         || diskStillNanos != told.diskStillNanos
-        || !waits.isNear(told.waits, toldNanos < SMALL_NEWS_EVERY_NANOS ? LARGE : SMALL);
+        || !waits.isNear(told.waits, isSmallDue ? SMALL : LARGE);
   }
 }

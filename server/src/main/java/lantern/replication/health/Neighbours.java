@@ -65,6 +65,10 @@ final class Neighbours {
     busy = count(HealthBeat::isBusy);
   }
 
+  boolean isHeard(ReplicaId id) {
+    return heard.containsKey(id);
+  }
+
   boolean isAnyHeard() {
     return !heard.isEmpty();
   }

@@ -14,7 +14,7 @@ class HeartbeatTest {
   @Test
   void itComesBackWhole() {
     var beat = beat(new HealthBeat.Load(2, 9000));
-    assertEquals(beat, HealthBeat.read(new WireReader(beat.encode())));
+    assertEquals(beat, HealthBeat.read(new WireReader(beat.encode(Attention.RESTING))));
   }
 
   @Test

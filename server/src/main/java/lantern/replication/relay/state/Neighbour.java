@@ -43,6 +43,10 @@ public final class Neighbour {
     return link;
   }
 
+  boolean hearsMajority() {
+    return status.hearsMajority();
+  }
+
   Room room() {
     return status.room();
   }

@@ -18,7 +18,8 @@ import lantern.base.log.Room;
 import lantern.base.peer.Link;
 import lantern.replication.health.Health;
 import lantern.replication.relay.message.LaneStatus;
-import lantern.replication.relay.message.RelayCodec;
+import lantern.replication.relay.message.LaneStatus.Claim;
+import lantern.replication.relay.message.LaneStatus.Fitness;
 import lantern.replication.relay.message.RelayMessage;
 import lantern.replication.relay.message.RelayMessage.Status;
 import lantern.replication.relay.message.RelayTiming;
@@ -26,13 +27,9 @@ import lantern.replication.relay.message.Side;
 
 /** Who in this region is being heard, and the statuses that they trade. */
 public final class Neighbourhood {
-  private static final long STATUS_EVERY_NANOS = MILLISECONDS.toNanos(200);
   private static final long LONG_PAUSE_NANOS = MILLISECONDS.toNanos(700);
   private static final long WAIT_FOR_ALL_NANOS = MILLISECONDS.toNanos(600);
   private static final long WAIT_FOR_MAJORITY_NANOS = MILLISECONDS.toNanos(2000);
-
-  /** Among so many, statuses are sent half as often. A change is still told at once. */
-  private static final int MANY = 16;
 
   private final ReplicaId self;
   private List<ReplicaId> ids = List.of();
@@ -41,6 +38,8 @@ public final class Neighbourhood {
   private final Health health;
   private final Supplier<Room> room;
   private final Map<ReplicaId, Neighbour> heard = new LinkedHashMap<>();
+  private final Region region;
+  private final StatusSender statuses;
   private final StatusReceipts rollCall = new StatusReceipts();
 
   /** When each neighbour was last heard, or else when this process started. */
@@ -56,7 +55,6 @@ public final class Neighbourhood {
   /** Until then, those who seem to be heard may have hung up during a pause. */
   private long caughtUpAtNanos = Long.MIN_VALUE;
 
-  private long statusAtNanos;
   private long tickedVersion;
 
   public Neighbourhood(
@@ -73,7 +71,8 @@ public final class Neighbourhood {
     this.room = room;
     this.side = new Side(ids.isEmpty(), 1, self);
     this.awakeSinceNanos = nowNanos;
-    this.statusAtNanos = nowNanos;
+    this.region = topology.regionOf(self);
+    this.statuses = new StatusSender(health, nowNanos);
   }
 
   private void relist(Topology topology, long nowNanos) {
@@ -143,7 +142,9 @@ public final class Neighbourhood {
     if (!link.equals(health.copies().link(link.peer()))) return;
     heardAtNanos.put(link.peer(), nowNanos);
     lostAtNanos.remove(link.peer());
-    if (heard.put(link.peer(), new Neighbour(link, status, laneIds)) == null) announce(nowNanos);
+    var neighbour = new Neighbour(link, status, laneIds);
+    if (heard.put(link.peer(), neighbour) == null) announce(nowNanos);
+    attendTo(neighbour, nowNanos);
   }
 
   public void receive(Link link, RelayMessage.Clear clear) {
@@ -180,21 +181,34 @@ public final class Neighbourhood {
 
   /** Brings the next status forward. */
   public void announce(long nowNanos) {
-    statusAtNanos = nowNanos;
+    statuses.announce(nowNanos);
   }
 
   public void sendStatusIfDue(
       Supplier<List<LaneStatus>> lanes, Supplier<List<Region>> clearFrom, long nowNanos) {
-    if (nowNanos < statusAtNanos || ids.isEmpty()) return;
-    statusAtNanos = nowNanos + (ids.size() < MANY ? 1 : 2) * STATUS_EVERY_NANOS;
-    tell(new Status(side.isMajority(), room.get(), lanes.get()), nowNanos);
-    var clear = clearFrom.get();
-    if (!clear.isEmpty()) tell(new RelayMessage.Clear(clear), nowNanos);
+    Supplier<Status> own = () -> new Status(side.isMajority(), room.get(), lanes.get());
+    if (!statuses.sendIfDue(ids, own, clearFrom, nowNanos)) return;
     rollCall.send(nowNanos);
+    heard.values().forEach(neighbour -> attendTo(neighbour, nowNanos));
+    boolean lacksStatus = silent().stream().anyMatch(id -> health.isHeard(id, nowNanos));
+    if (!settled || lacksStatus || statuses.lanes().stream().anyMatch(Neighbourhood::mayMove))
+      health.beAlert(nowNanos);
   }
 
-  private void tell(RelayMessage message, long nowNanos) {
-    byte[] bytes = RelayCodec.write(message);
-    for (var id : ids) health.copies().send(id, bytes, nowNanos);
+  /** A lane's keepers watch its puller. It watches them, so that it notices a split before they. */
+  private void attendTo(Neighbour neighbour, long nowNanos) {
+    if (!neighbour.hearsMajority()) health.beAlert(nowNanos);
+    for (var own : statuses.lanes()) {
+      boolean pullsIn = own.claim() != Claim.NONE && !own.lane().home().equals(region);
+      if (neighbour.in(own.lane()) instanceof Peer peer && (pullsIn || peer.isPuller())) {
+        health.watch(neighbour.id(), nowNanos);
+        return;
+      }
+    }
+  }
+
+  /** The lane's duty, or this replica's source for it, may be about to change. */
+  private static boolean mayMove(LaneStatus own) {
+    return own.puller() == null || own.claim() == Claim.READY || own.fitness() == Fitness.BEHIND;
   }
 }
