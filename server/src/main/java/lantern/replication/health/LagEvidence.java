@@ -22,7 +22,7 @@ final class LagEvidence {
   /** A starved host that loses ground will not catch up, so its proof is this much quicker. */
   private static final int STARVED_HASTE = 4;
 
-  /** A usual lag over this is a shared backlog. Work on one may also stand still for this long. */
+  /** A lag over this is a backlog. Work on one may also stand still for this long. */
   private static final long BACKLOG_NANOS = SECONDS.toNanos(1);
 
   /** To gain on a backlog is to clear a second of it in this many. */
@@ -78,7 +78,10 @@ final class LagEvidence {
     long usualNanos = usual.median().lagNanos(key);
     long excessNanos = limit.excessNanos(ownNanos, usualNanos);
     long leftNanos = sharedNanos.getOrDefault(key, 0L) - (nowNanos - notedAtNanos) / GAIN_ONE_IN;
-    boolean isShared = excessNanos <= 0 && usualNanos > BACKLOG_NANOS && usualNanos < Waits.UNKNOWN;
+    boolean isShared =
+        excessNanos <= 0
+            && Math.min(ownNanos, usualNanos) > BACKLOG_NANOS
+            && usualNanos < Waits.UNKNOWN;
     leftNanos = isShared ? ownNanos : Math.clamp(leftNanos, 0, ownNanos);
     sharedNanos.put(key, leftNanos);
     if (excessNanos <= 0 || leftNanos == 0) return excessNanos;
