@@ -1,4 +1,4 @@
-# A starved replica takes 10 s or more to send its viewers away (open)
+# A starved replica takes 10 s or more to send its viewers away
 
 **Found by** [benchmarks of a slow host](../judging-a-slow-host.md#what-is-left), which did not find the cause.
 
@@ -12,6 +12,8 @@
 
 **Cause.** The judgement is not what starves. It takes about 5 s in each run, of which 2.2 s are the proof that keeps a single pause from moving viewers. The rest is the process standing still. In the second run, a log of safepoints showed collections of 2.6 and 2.9 s, against 3 to 12 ms as a rule before. Each outlasted the neighbours' connections, and a replica that hears no neighbour sends nobody away until it does again.
 
-**Why it is not fixed.** No thread can close a socket during such a pause. A quicker proof would also move the viewers of a replica that has paused once and is catching up, which `SlowHostTest#norAfterAPauseOrASplitFromWhichItCatchesUp` forbids. No change was tried. One that might help is to send all viewers away at once, and not a sixth at a time, when they are seconds behind.
+**Fix.** A quicker proof for all would move the viewers of a replica that has paused once and is catching up. A starved one differs in that its work still waits between pauses, and it goes on losing ground. Its proof now takes as little as 0.5 s in place of 2. A replica that is behind also keeps its neighbours' last figures while its own pauses cost it its connections. So it stays unready, and goes on sending viewers away.
 
-**Test.** `SlowHostTest#soDoesOneThatHardlyRuns`, marked. It shows the late start, 5.6 s against the 4 s that a merely slow replica is held to, and not the closing of sockets.
+**What is left.** No thread can close a socket during a pause, so each pause still adds its length.
+
+**Test.** `SlowHostTest#soDoesOneThatHardlyRuns` and `#andItIsNotReadyAgainWhileItIsFarBehind`. The first drew a pause of 2 to 4 s against a limit of 4 s, which no build could meet on every seed. Its pause is now the mean of 3 s, with the same limit. The old rule takes 5.2 s.

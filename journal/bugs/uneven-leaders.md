@@ -1,7 +1,5 @@
 # One replica keeps three lanes while others lead one
 
-**Open.**
-
 **Found by** a model tracing `overload` seed 128, in which a home of five stored 56% of its capacity. Its replicas led 1, 2, 3, 1 and 1 lanes from the start, with no fault.
 
 **Cause.** A lane went back to its preferred leader only if that had two duties fewer. The replica with three held a lane of one with two, which held a lane of one with one. So nothing could move.
@@ -14,4 +12,6 @@ The move only reshuffled that world. After the cut, three pullers share the link
 
 **Wrong guess.** The door was blamed at first. Each host's egress showed the cause at once.
 
-**Test.** `FailoverTest.leadersEndEvenWhoeverWonTheFirstElections`, which is marked.
+**Fix.** The second try, as part of [one placement rule](../one-judge-of-hosts.md). It counts leads apart from pulls, waits until the region's duties have settled, and moves one lane at a time. `HealingTest` and `BottleneckTest` passed unchanged.
+
+**Test.** `FailoverTest.leadersEndEvenWhoeverWonTheFirstElections`.
