@@ -79,12 +79,13 @@ final class Vitals {
   void turned(long dueAtNanos, long nowNanos) {
     long gapNanos = Math.min(nowNanos - turnedAtNanos, LONGEST_GAP_NANOS);
     long lateNanos = Math.clamp(nowNanos - dueAtNanos, 0, gapNanos);
+    // Whatever the workers have now was handed to them in an earlier turn, and has waited since.
+    if (isSampleDue) isSampleDue = !workerWatch.sample();
     long waitNanos = Math.max(lateNanos, workerWatch.waitNanos(gapNanos));
     processor.noteAge(waitNanos, gapNanos);
     if (gapNanos == LONGEST_GAP_NANOS) wokeAtNanos = nowNanos;
     else running.noteAge(Math.min(waitNanos, nowNanos - wokeAtNanos), gapNanos);
     turnedAtNanos = nowNanos;
-    if (isSampleDue) isSampleDue = !workerWatch.sample();
   }
 
   void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
