@@ -34,7 +34,7 @@ public final class Health implements Endpoint {
   private static final System.Logger LOG = System.getLogger(Health.class.getName());
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
-  /** The fast beat. While its work hardly waits it is judged as often, and if idle it ticks so. */
+  /** The fast beat. While its work hardly waits it is judged as often. */
   private static final long BEAT_NANOS = MILLISECONDS.toNanos(100);
 
   /** Bytes that were sent this shortly before a beat serve in its place. */
@@ -84,7 +84,6 @@ public final class Health implements Endpoint {
   private Usual usual;
   private int arrivalsPerSecond;
   private long version;
-  private long tickNanos = TICK_NANOS;
   private long tickAtNanos;
   private long beatAtNanos;
   private long toldAtNanos;
@@ -333,13 +332,11 @@ public final class Health implements Endpoint {
     beatAtNanos = nextMultiple(BEAT_NANOS, nowNanos);
     // In a small region nearly every link has a duty, so resting would save nothing.
     if (!isServing || !isLarge()) beAlert(nowNanos);
-    boolean isAnyLate = listen(nowNanos);
-    vitals.tick(pauses.usualGapNanos(), nowNanos);
+    listen(nowNanos);
+    vitals.tick(nowNanos);
     if (isBeat || !vitals.isCalm()) judge(nowNanos);
     for (var id : neighbours.ids()) speak(id, isBeat, nowNanos);
-    tickNanos = vitals.isIdle() && !isAnyLate ? BEAT_NANOS : TICK_NANOS;
-    pauses.expectTurnsEvery(tickNanos);
-    tickAtNanos = nextMultiple(tickNanos, nowNanos);
+    tickAtNanos = nextMultiple(TICK_NANOS, nowNanos);
   }
 
   private static long nextMultiple(long periodNanos, long nowNanos) {
@@ -350,23 +347,19 @@ public final class Health implements Endpoint {
     return neighbours.ids().size() + 1 >= layout.forwardingFrom();
   }
 
-  /** Returns whether a neighbour that was heard until now is late. */
-  private boolean listen(long nowNanos) {
+  private void listen(long nowNanos) {
     long graceNanos = graceNanos(nowNanos);
-    boolean isAnyLate = false;
     int prompt = 0;
     int overdue = 0;
     for (var id : neighbours.ids()) {
       if (neighbours.lanesLed(id).orElse(0) > 0 && neighbours.isHeard(id)) watch(id, nowNanos);
       long silenceNanos = unexcusedNanos(id, nowNanos);
-      if (silenceNanos > LATE_NANOS && neighbours.isHeard(id)) {
-        isAnyLate = true;
-        if (detector.isNeeded(id, nowNanos)) beAlert(nowNanos);
-      }
+      if (silenceNanos > LATE_NANOS && neighbours.isHeard(id) && detector.isNeeded(id, nowNanos))
+        beAlert(nowNanos);
       if (neighbours.setHeard(id, silenceNanos <= SILENT_NANOS + graceNanos)) version++;
       var link =
           silenceNanos <= SILENT_NANOS && detector.isWatched(id) ? heartbeats.link(id) : null;
-      chokes.note(id, link == null ? 0 : link.behindNanos(), tickNanos, nowNanos);
+      chokes.note(id, link == null ? 0 : link.behindNanos(), TICK_NANOS, nowNanos);
       if (silenceNanos == Long.MAX_VALUE) continue;
       if (silenceNanos > OVERDUE_NANOS + graceNanos) overdue++;
       else prompt++;
@@ -374,7 +367,6 @@ public final class Health implements Endpoint {
     boolean isOutnumbered = overdue > prompt + 1;
     if (isOutnumbered != mayBeSplit) version++;
     mayBeSplit = isOutnumbered;
-    return isAnyLate;
   }
 
   private void judge(long nowNanos) {

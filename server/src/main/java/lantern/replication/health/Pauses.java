@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** The time lost lately in gaps between turns, during which this replica could hear nobody. */
 final class Pauses {
-  /** An ordinary collection may add this to the gap between two timers. */
-  private static final long COLLECTION_NANOS = MILLISECONDS.toNanos(30);
+  /** Timers alone bring a turn every 20 ms, and an ordinary collection may add 30. */
+  static final long USUAL_GAP_NANOS = MILLISECONDS.toNanos(50);
 
   static final long MAX_SLACK_NANOS = SECONDS.toNanos(1);
 
@@ -22,7 +22,6 @@ final class Pauses {
   /** For the frames that waited during a pause to be read. */
   private static final long SETTLE_NANOS = MILLISECONDS.toNanos(100);
 
-  private long usualGapNanos;
   private double lostNanos;
   private double worstNanos;
   private long turnedAtNanos;
@@ -37,19 +36,10 @@ final class Pauses {
     this.pauseEndedAtNanos = nowNanos;
   }
 
-  /** From now on, timers alone bring a turn this often. */
-  void expectTurnsEvery(long nanos) {
-    usualGapNanos = nanos + COLLECTION_NANOS;
-  }
-
-  long usualGapNanos() {
-    return usualGapNanos;
-  }
-
   /** Call it first in every turn. */
   void turned(long nowNanos) {
     long gapNanos = nowNanos - turnedAtNanos;
-    long lateNanos = Math.max(0, gapNanos - usualGapNanos);
+    long lateNanos = Math.max(0, gapNanos - USUAL_GAP_NANOS);
     if (lateNanos > 0) {
       pauseNanos = gapNanos;
       pauseEndedAtNanos = nowNanos;
@@ -71,7 +61,7 @@ final class Pauses {
   long pauseNanos(long nowNanos) {
     long gapNanos = nowNanos - turnedAtNanos;
     return Math.max(
-        gapNanos > usualGapNanos ? gapNanos : 0,
+        gapNanos > USUAL_GAP_NANOS ? gapNanos : 0,
         nowNanos - pauseEndedAtNanos < SETTLE_NANOS ? pauseNanos : 0);
   }
 

@@ -51,9 +51,6 @@ final class Vitals {
   private long lagsAtNanos;
   private long hungUntilNanos;
   private boolean isSampleDue;
-  private long countAtNanos = Long.MIN_VALUE;
-  private long committedEntries;
-  private boolean hasFewEntries;
 
   Vitals(List<Lane> homeLanes, List<Lane> lanes, long nowNanos) {
     this.lanes = lanes;
@@ -92,26 +89,13 @@ final class Vitals {
     viewers = servedAsOfNanos;
   }
 
-  void tick(long usualGapNanos, long nowNanos) {
+  void tick(long nowNanos) {
     // While the process stood still, the disk's threads did too.
-    long elapsedNanos = Math.min(nowNanos - tickedAtNanos, usualGapNanos);
+    long elapsedNanos = Math.min(nowNanos - tickedAtNanos, Pauses.USUAL_GAP_NANOS);
     disk.note(diskWatch.waitNanos(elapsedNanos), elapsedNanos);
     if (diskWatch.stillNanos() > HUNG_NANOS) hungUntilNanos = nowNanos + STAYS_HUNG_NANOS;
     tickedAtNanos = nowNanos;
     isSampleDue = true;
-    if (nowNanos >= countAtNanos) countEntries(nowNanos);
-  }
-
-  private void countEntries(long nowNanos) {
-    long before = committedEntries;
-    committedEntries = lanes.stream().mapToLong(lane -> lane.log().committedThrough()).sum();
-    hasFewEntries = committedEntries - before <= lanes.size();
-    countAtNanos = nowNanos + SECONDS.toNanos(1);
-  }
-
-  /** Nothing waits, and its lanes grow by no more than an entry a second each. */
-  boolean isIdle() {
-    return hasFewEntries && isCalm();
   }
 
   void measureLags(long nowNanos) {
