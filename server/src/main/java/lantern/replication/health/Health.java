@@ -109,7 +109,6 @@ public final class Health implements Endpoint {
     var homeLanes = lanes.stream().filter(lane -> lane.id().home().equals(region)).toList();
     chokes = new Chokes(ids.size(), nowNanos);
     pauses = new Pauses(nowNanos);
-    pauses.expectTurnsEvery(TICK_NANOS);
     vitals = new Vitals(homeLanes, lanes, nowNanos);
     judge = new HostJudge(nowNanos);
     placement = new Placement(self, neighbours, chokes, nowNanos);

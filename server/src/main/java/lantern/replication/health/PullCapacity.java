@@ -23,6 +23,11 @@ public final class PullCapacity {
   /** However long its backlog, half as much again is enough. */
   private static final double MAX_NEED = 1.5;
 
+  /** After a lane has found room nowhere, a slow gain is better than passing lanes round. */
+  private static final double MAX_NEED_IF_SCARCE = 1.1;
+
+  private static final long SCARCE_NANOS = MINUTES.toNanos(1);
+
   /** Only pulling more shows whether it has been mended, and that makes lanes seconds late. */
   private static final long HOLDS_NANOS = MINUTES.toNanos(10);
 
@@ -38,8 +43,8 @@ public final class PullCapacity {
     boolean fits;
     long backlogMillis;
 
-    double lanes() {
-      return Math.clamp(1 + backlogMillis / CLEAR_WITHIN_MILLIS, 1, MAX_NEED);
+    double lanes(double most) {
+      return Math.clamp(1 + backlogMillis / CLEAR_WITHIN_MILLIS, 1, most);
     }
   }
 
@@ -49,6 +54,7 @@ public final class PullCapacity {
   private final Map<LaneId, Need> needs = new LinkedHashMap<>();
   private long growthMillis;
   private long limitedUntilNanos = Long.MIN_VALUE;
+  private long scarceUntilNanos = Long.MIN_VALUE;
   private long relievedAtNanos = Long.MIN_VALUE;
 
   public Baseline start(long nowNanos) {
@@ -71,14 +77,15 @@ public final class PullCapacity {
             .toList();
     double room =
         pulled.size() - (growthMillis - start.growthMillis) * 1e6 / (nowNanos - start.atNanos);
-    if (pulled.stream().mapToDouble(Need::lanes).sum() <= room) return;
+    double most = nowNanos < scarceUntilNanos ? MAX_NEED_IF_SCARCE : MAX_NEED;
+    if (pulled.stream().mapToDouble(it -> it.lanes(most)).sum() <= room) return;
     if (nowNanos >= limitedUntilNanos) warn(room);
     for (var need : needs.values()) {
       need.fits = false;
       need.unwanted.reset();
     }
     for (var need : pulled) {
-      room -= need.lanes();
+      room -= need.lanes(most);
       need.fits = room >= 0;
     }
     limitedUntilNanos = nowNanos + HOLDS_NANOS;
@@ -97,7 +104,9 @@ public final class PullCapacity {
     need.turn = turn;
     need.isPulled = isPulled;
     need.unwanted.note(!hasTaker && !hasRoomFor(lane, nowNanos), nowNanos);
-    if (need.unwanted.hasLasted(UNWANTED_NANOS, nowNanos)) limitedUntilNanos = nowNanos;
+    if (!need.unwanted.hasLasted(UNWANTED_NANOS, nowNanos)) return;
+    limitedUntilNanos = nowNanos;
+    scarceUntilNanos = nowNanos + SCARCE_NANOS;
   }
 
   public boolean hasRoomFor(LaneId lane, long nowNanos) {
