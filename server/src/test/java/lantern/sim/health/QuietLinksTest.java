@@ -35,7 +35,7 @@ class QuietLinksTest {
           .toList();
 
   @Test
-  void twoWithNoDutyTradeAboutAFrameASecondAndNeverGiveEachOtherUp() {
+  void twoWithNoDutySeldomSpeakAndNeverGiveEachOtherUp() {
     var frames = new ArrayList<Service>();
     world.watchers.add(
         new Watcher() {
@@ -50,7 +50,7 @@ class QuietLinksTest {
         world.time.run(
             ofSeconds(10).toNanos(), () -> region.stream().anyMatch(it -> !silent(it).isEmpty())));
 
-    assertTrue(frames.size() <= 15, frames.toString());
+    assertTrue(2 * frames.size() <= 15 * frames.stream().distinct().count(), frames.toString());
   }
 
   @Test
