@@ -13,13 +13,30 @@ import org.junit.jupiter.api.Test;
 class MeshTest {
   private static final ReplicaId NEIGHBOUR = new ReplicaId("lisbon-1");
 
+  private static final class Patient implements Mesh.Liveness {
+    @Override
+    public long silenceNanos(Link link, long nowNanos) {
+      return link.silenceNanos(nowNanos);
+    }
+
+    @Override
+    public boolean isDead(Link link, long nowNanos) {
+      return false;
+    }
+
+    @Override
+    public long keepAliveNanos(ReplicaId id) {
+      return Long.MAX_VALUE;
+    }
+  }
+
   private final Mesh mesh =
       new Mesh(
           new ReplicaId("lisbon-2"),
           List.of(NEIGHBOUR),
           (peer, _) -> new Tape(peer).link,
           Service.BULK,
-          _ -> 0,
+          new Patient(),
           0);
 
   @Test
