@@ -11,6 +11,5 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Two publishes got 503 in a rolling restart | One run of `scripts/operations-run`, of 3.7 million events, on a saturated machine. They came 0.4 s before a replica of their home finished stopping | It was not traced |
 | Feeds up to 5 s late after a link fault on busy hosts | [Runs on saturated machines](earlier-measurements.md), where one case took from 1 to 5 s | The simulator does not charge for the processor time that work takes, and real processes give another figure each time. `LinkFaultTest` bounds such faults on hosts with time to spare |
 | Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It still shows on saturated machines. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
-| A thin replica that covers keeps its backlog | [Three runs on real processes](bugs/thin-cover-keeps-its-backlog.md) | Nineteen settings in the simulator did not show it |
 | A few 429s when the MTU falls or hosts stall | The audit, in some runs | [Both were tried in the simulator](bugs/slow-disks-elect-nobody.md), and neither showed |
 | A padded `close_notify` drops answers | [It follows from the fix](bugs/close-notify-drops-answers.md) | The tests' TLS client is the JDK's, which pads its alerts to 35 bytes |
