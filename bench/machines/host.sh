@@ -25,7 +25,7 @@ is_server() { [[ $role == replica || $role == gateway ]]; }
 installed() {
   local sum _
   read -r sum _ < <(cat "$kit/builds/$1"/{lantern.jar,lantern,jvm.options} | cksum)
-  echo "$work/$1-$sum"
+  echo "$work/build-$sum"
 }
 
 # The report shows the notes that begin with WRONG.

@@ -27,7 +27,7 @@ start_lantern() {
     order=(gateway --region "$region" --client "$bind:$client_port" --admin "$bind:$admin_port")
   LANTERN_FORM=$form JAVA_OPTS="-XX:MaxRAM=$((4 * number))g ${JAVA_OPTS:-}" \
     taskset -c "$(commas "${own_cores[@]}")" "$(installed "$build")/lantern" "${order[@]}" \
-    --config "$kit/lantern.yaml" >>"$results/lantern.log" 2>&1 </dev/null &
+    --config "$kit/$build.config.yaml" >>"$results/lantern.log" 2>&1 </dev/null &
   pid=$! form=''
   echo "$pid" >"$pid_file"
 }
