@@ -61,6 +61,12 @@ public record DevLayout(
     return new DevLayout(folder, changed, gateways, basePort, settings, jvm);
   }
 
+  public DevLayout withoutRegion(Region region) {
+    var changed = new LinkedHashMap<>(regions);
+    changed.remove(region);
+    return new DevLayout(folder, changed, gateways, basePort, settings, jvm);
+  }
+
   public DevLayout withGateways(int gateways) {
     return new DevLayout(folder, regions, gateways, basePort, settings, jvm);
   }

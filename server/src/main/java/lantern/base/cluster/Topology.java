@@ -60,8 +60,8 @@ public final class Topology {
   }
 
   private final List<LongConsumer> followers = new ArrayList<>();
-  private final LaneCounts laneCounts;
-  private final Layout layout;
+  private volatile LaneCounts laneCounts;
+  private volatile Layout layout;
   private volatile Listing listing;
   private int version;
   private final CopyOnWriteArrayList<Region> regionsView = new CopyOnWriteArrayList<>();
@@ -120,6 +120,10 @@ public final class Topology {
   public void become(Topology next, long nowNanos) {
     var listed = next.byRegion();
     if (next.regions().equals(regions()) && listed.equals(byRegion())) return;
+    var counts = laneCounts;
+    for (var home : next.regions()) counts = counts.with(home, next.laneCounts.of(home));
+    laneCounts = counts;
+    layout = next.layout;
     listing = list(listed, listing);
     version++;
     for (var follower : List.copyOf(followers)) follower.accept(nowNanos);

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
@@ -16,7 +17,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 
 /**
- * The settings that every replica shares. They are fixed for a process's life.
+ * The settings that every replica shares. {@link LiveConfig} has those in force.
  *
  * @param cluster a name that peers check and data folders remember, so that clusters never mix
  * @param auth empty for {@code none}, like the two after it
@@ -45,7 +46,11 @@ public record Config(
       Region region,
       InetSocketAddress client,
       InetSocketAddress peer,
-      InetSocketAddress admin) {}
+      InetSocketAddress admin) {
+    public Stream<InetSocketAddress> addresses() {
+      return Stream.of(client, peer, admin);
+    }
+  }
 
   public record Auth(TokenKeys keys, Parties parties) {}
 
@@ -115,6 +120,22 @@ public record Config(
         replicas,
         lanes,
         other);
+  }
+
+  Config with(Duration retention, Duration maxHold, LaneCounts lanes, List<Replica> replicas) {
+    return new Config(
+        cluster,
+        retention,
+        maxHold,
+        drain,
+        auth,
+        clientTls,
+        peerTls,
+        allowedOrigins,
+        allowedHosts,
+        replicas,
+        lanes,
+        layout);
   }
 
   /**

@@ -48,6 +48,14 @@ public final class Notation {
     return duration;
   }
 
+  /** The inverse of {@link #duration}. */
+  public static String written(Duration duration) {
+    long millis = duration.toMillis();
+    if (millis == 0 || millis % 1000 != 0) return millis + "ms";
+    if (duration.toSecondsPart() != 0) return duration.toSeconds() + "s";
+    return duration.toMinutesPart() != 0 ? duration.toMinutes() + "m" : duration.toHours() + "h";
+  }
+
   public static InetSocketAddress address(String text) {
     Matcher parts = match(ADDRESS, text, "host:port, such as lis1.example:8080 or [::1]:8080");
     int port = Integer.parseInt(parts.group(3));

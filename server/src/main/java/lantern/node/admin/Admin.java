@@ -11,7 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import lantern.base.access.Security;
 import lantern.base.cluster.ReplicaId;
-import lantern.base.config.Config;
+import lantern.base.config.LiveConfig;
 import lantern.base.config.Notation;
 import lantern.base.meter.Meters;
 import lantern.base.topic.Freshness;
@@ -37,7 +37,7 @@ public final class Admin implements AutoCloseable {
 
   /** The replica to report on. The suppliers are called on the admin port's threads. */
   public record Parts(
-      Config config,
+      LiveConfig config,
       ReplicaId self,
       Security security,
       Controls controls,

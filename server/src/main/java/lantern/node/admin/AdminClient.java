@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import lantern.base.cluster.Region;
 import lantern.base.config.Config;
 import lantern.base.config.Notation;
@@ -30,7 +31,7 @@ public final class AdminClient implements AutoCloseable {
   private static final long TIMEOUT_MAX_MILLIS = 15_000;
   private static final int ANSWER_MAX_BYTES = 1 << 20;
 
-  private final Config config;
+  private final Supplier<Config> config;
   private final Duration timeout;
   private final HttpClient http;
 
@@ -43,6 +44,10 @@ public final class AdminClient implements AutoCloseable {
    *     slow for the same reason, which is no replica's fault, so it waits that long
    */
   public AdminClient(Config config, long startMillis) {
+    this(() -> config, startMillis);
+  }
+
+  AdminClient(Supplier<Config> config, long startMillis) {
     this.config = config;
     this.timeout = Duration.ofMillis(Math.clamp(startMillis, TIMEOUT_MILLIS, TIMEOUT_MAX_MILLIS));
     this.http =
@@ -54,7 +59,8 @@ public final class AdminClient implements AutoCloseable {
 
   /** A replica that does not answer is part of the view, so this never fails. */
   public ClusterView view(Optional<String> token) {
-    var asked = config.topology().regions().stream().map(region -> ask(region, token)).toList();
+    var asked =
+        config.get().topology().regions().stream().map(region -> ask(region, token)).toList();
     return ClusterView.of(Instant.now(), asked.stream().map(CompletableFuture::join).toList());
   }
 
@@ -64,9 +70,10 @@ public final class AdminClient implements AutoCloseable {
 
   /** Offers the change once to each replica of the region. Gives the reasons for any refusals. */
   public List<String> offer(Region region, Change change, Optional<String> token) {
-    var body = BodyPublishers.ofString(Json.write(ChangeRequest.of(change, config.cluster())));
+    var body =
+        BodyPublishers.ofString(Json.write(ChangeRequest.of(change, config.get().cluster())));
     var sent =
-        config.in(region).stream()
+        config.get().in(region).stream()
             .map(replica -> request(replica, "/v1/members", token))
             .map(request -> send(request.header("Content-Type", "application/json").POST(body)))
             .map(
@@ -77,10 +84,19 @@ public final class AdminClient implements AutoCloseable {
 
   /** Gives every replica the order once. Any one that hears all the others is enough. */
   public void finishUpgrade(Optional<String> token) {
-    config.replicas().stream()
-        .map(replica -> request(replica, "/v1/upgrade", token))
+    tellAll("/v1/upgrade", "", token);
+  }
+
+  /** Orders every replica that has this config file to delete what the file leaves out. */
+  public void applyConfig(Optional<String> token) {
+    tellAll("/v1/config", Json.write(new ApplyRequest(config.get().id())), token);
+  }
+
+  private void tellAll(String path, String body, Optional<String> token) {
+    config.get().replicas().stream()
+        .map(replica -> request(replica, path, token))
         .map(request -> request.header("Content-Type", "application/json"))
-        .map(request -> send(request.POST(BodyPublishers.noBody())).exceptionally(_ -> null))
+        .map(request -> send(request.POST(BodyPublishers.ofString(body))).exceptionally(_ -> null))
         .toList()
         .forEach(CompletableFuture::join);
   }
@@ -91,13 +107,13 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private CompletableFuture<RegionView> ask(Region region, Optional<String> token) {
-    var answers = config.in(region).stream().map(replica -> ask(replica, token)).toList();
+    var answers = config.get().in(region).stream().map(replica -> ask(replica, token)).toList();
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             _ ->
                 new RegionView(
                     region.name(),
-                    config.lanes().of(region),
+                    config.get().lanes().of(region),
                     answers.stream().map(CompletableFuture::join).toList()));
   }
 

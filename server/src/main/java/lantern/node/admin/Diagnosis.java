@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.base.cluster.Layout;
+import lantern.base.config.LiveConfig;
 import lantern.base.meter.Refusals;
 import lantern.base.meter.Refusals.Refused;
 import lantern.base.meter.Usage;
@@ -65,8 +66,13 @@ final class Diagnosis {
     everyone.forEach(diagnosis::checkRollbackGuard);
     everyone.forEach(diagnosis::checkUdp);
     everyone.forEach(state -> diagnosis.checkKeys(state, now));
-    diagnosis.checkRollout(everyone, ReplicaState::configId, "config file");
-    diagnosis.checkRollout(everyone, ReplicaState::version, "version of Lantern");
+    everyone.forEach(diagnosis::checkConfig);
+    diagnosis.checkRollout(
+        everyone, ReplicaState::configId, "config file than most; give every process the same");
+    diagnosis.checkRollout(
+        everyone,
+        ReplicaState::version,
+        "version of Lantern than most; finish the rolling restart");
     everyone.forEach(diagnosis::checkGateways);
     return diagnosis.replicasByFinding.entrySet().stream()
         .map(
@@ -332,6 +338,11 @@ final class Diagnosis {
     }
   }
 
+  private void checkConfig(ReplicaState state) {
+    if (state.configRefusal() != null) note(state, LiveConfig.REFUSES + state.configRefusal());
+    state.configPending().forEach(it -> note(state, "pending until `lantern config apply`: " + it));
+  }
+
   private void checkKeys(ReplicaState state, Instant now) {
     keys(state.keyTroubles(), state.certificateExpiries(), now).forEach(what -> note(state, what));
     for (var gateway : state.gateways()) {
@@ -343,7 +354,8 @@ final class Diagnosis {
   private static Stream<String> keys(
       List<String> troubles, Map<String, Long> expiries, Instant now) {
     return Stream.concat(
-        troubles.stream().map(cause -> "cannot load new keys: " + cause),
+        troubles.stream()
+            .map(it -> it.startsWith(LiveConfig.REFUSES) ? it : "cannot load new keys: " + it),
         expiries.entrySet().stream()
             .filter(it -> it.getValue() <= now.plus(CERTIFICATE_NOTICE).getEpochSecond())
             .map(
@@ -359,7 +371,7 @@ final class Diagnosis {
       note(
           state.region(),
           gateway.gateway(),
-          "this gateway has another config file or version than its replica; finish the rolling restart");
+          "this gateway has another config file or version than its replica; give it the same");
     }
   }
 
@@ -371,7 +383,7 @@ final class Diagnosis {
             .map(Map.Entry::getKey);
     for (ReplicaState state : everyone) {
       if (commonest.equals(Optional.of(trait.apply(state)))) continue;
-      note(state, "has another " + what + " than most; finish the rolling restart");
+      note(state, "has another " + what);
     }
   }
 

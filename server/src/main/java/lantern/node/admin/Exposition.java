@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import lantern.base.cluster.Region;
+import lantern.base.config.LiveConfig;
 import lantern.base.meter.Histogram;
 import lantern.base.meter.Meters;
 import lantern.edge.port.PortReport;
@@ -62,6 +63,19 @@ public final class Exposition {
     var identity = Labels.of(kind, name, "region", region.name(), "version", Reading.VERSION);
     gauge(kind, "Always 1; the labels say which " + kind + " this is.", Map.of(identity, 1));
     gauge("ready", "1 if it takes clients.", ready ? 1 : 0);
+  }
+
+  void config(LiveConfig.InForce inForce) {
+    gauge(
+        "config_refused",
+        "1 while it refuses its changed config file, with the cause.",
+        by(
+            "reason",
+            Map.of(inForce.refusal().orElse(""), inForce.refusal().isPresent() ? 1L : 0L)));
+    gauge(
+        "config_pending",
+        "Changes that would delete data, and wait for an order.",
+        inForce.pending().size());
   }
 
   void keys(List<String> troubles, Map<String, Instant> certificateExpiries) {

@@ -9,10 +9,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import lantern.base.access.Security;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
-import lantern.base.config.Config;
+import lantern.base.config.LiveConfig;
 import lantern.base.meter.Meters;
 import lantern.base.meter.Usage;
 import lantern.base.topic.Freshness;
@@ -28,7 +29,7 @@ public final class GatewayAdmin {
    * @param notReady why it takes no clients
    */
   public record Parts(
-      Config config,
+      LiveConfig config,
       Region region,
       String name,
       Security security,
@@ -40,12 +41,10 @@ public final class GatewayAdmin {
       Supplier<CompletableFuture<UpstreamReport>> upstream) {}
 
   private final Parts parts;
-  private final String configId;
   private final long startedNanos = System.nanoTime();
 
   public GatewayAdmin(Parts parts) {
     this.parts = parts;
-    this.configId = parts.config.id();
   }
 
   public Admin listen(InetSocketAddress bind) throws IOException {
@@ -56,9 +55,10 @@ public final class GatewayAdmin {
   public Census census(boolean stopping) {
     var clients = Reading.clients(parts.port.get());
     var meters = parts.meters.snapshot(System.nanoTime());
+    var refusal = parts.config.inForce().refusal().map(LiveConfig.REFUSES::concat);
     return new Census(
         Reading.VERSION,
-        configId,
+        parts.config.inForce().file().id(),
         uptimeMillis(),
         clients.connections(),
         clients.subscriptions(),
@@ -69,7 +69,7 @@ public final class GatewayAdmin {
         stopping,
         meters.refused(),
         new Census.Warnings(
-            parts.security.troubles(),
+            Stream.concat(parts.security.troubles().stream(), refusal.stream()).toList(),
             Reading.inSeconds(parts.security.certificateExpiries()),
             meters.limits().stream().filter(Usage::runsShort).toList()));
   }
@@ -98,7 +98,7 @@ public final class GatewayAdmin {
   }
 
   private List<Reading.Lag> lags() {
-    return Reading.Lag.all(parts.config, parts.freshness);
+    return Reading.Lag.all(parts.config.get(), parts.freshness);
   }
 
   private GatewayState state(UpstreamReport upstream) {
@@ -106,7 +106,7 @@ public final class GatewayAdmin {
         parts.name,
         parts.region.name(),
         Reading.VERSION,
-        configId,
+        parts.config.inForce().file().id(),
         uptimeMillis(),
         parts.notReady.get().orElse(null),
         upstream.replica().map(ReplicaId::name).orElse(null),
@@ -123,6 +123,7 @@ public final class GatewayAdmin {
   private AdminReply metrics(UpstreamReport upstream) throws IOException {
     var out = new Exposition();
     out.identity("gateway", parts.name, parts.region, parts.notReady.get().isEmpty());
+    out.config(parts.config.inForce());
     out.keys(parts.security.troubles(), parts.security.certificateExpiries());
     out.clients(parts.port.get());
     out.meters(parts.meters.snapshot(System.nanoTime()));

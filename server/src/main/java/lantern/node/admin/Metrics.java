@@ -36,6 +36,7 @@ final class Metrics {
 
   private void replica() {
     out.identity("replica", now.replica().id().name(), now.region(), now.notReady().isEmpty());
+    out.config(now.inForce());
     out.keys(now.keyTroubles(), now.certificateExpiries());
     out.gauge("gateways", "Gateways that use it.", now.gateways().size());
     out.gauge(

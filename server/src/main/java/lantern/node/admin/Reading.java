@@ -11,11 +11,13 @@ import java.util.TreeMap;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.base.config.LiveConfig;
 import lantern.base.meter.Meters;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Freshness.Standing;
 import lantern.edge.port.PortReport;
 import lantern.node.net.NetworkReport;
+import lantern.node.net.TcpCause;
 import lantern.node.replica.ReplicaReport;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All that is known of one replica at one moment: the source of its state and of its metrics. */
 record Reading(
-    Config config,
+    LiveConfig.InForce inForce,
     Region region,
     Duration uptime,
     Optional<String> notReady,
@@ -101,7 +103,7 @@ record Reading(
         replica.relay().feeds().stream().map(Reading::feed).toList(),
         region.name(),
         VERSION,
-        config.id(),
+        inForce.file().id(),
         uptime.toMillis(),
         notReady.orElse(null),
         replica.groups().stream().map(Reading::lane).toList(),
@@ -129,7 +131,9 @@ record Reading(
         bottlenecks(),
         column(),
         SourceState.all(otherColumns),
-        upgrade());
+        upgrade(),
+        inForce.refusal().orElse(null),
+        inForce.pending());
   }
 
   private ReplicaState.Upgrade upgrade() {
@@ -169,8 +173,10 @@ record Reading(
   private ReplicaState.Peers peers() {
 
     var causes = new TreeMap<String, String>();
-    new TreeMap<>(network.onTcp())
-        .forEach((id, cause) -> causes.put(regionOf(id), cause.name().toLowerCase(Locale.ROOT)));
+    for (var peer : inForce.config().replicas()) {
+      if (network.onTcp().get(peer.id()) instanceof TcpCause cause)
+        causes.put(peer.region().name(), cause.name().toLowerCase(Locale.ROOT));
+    }
     return new ReplicaState.Peers(
         List.copyOf(causes.keySet()),
         causes,
@@ -178,10 +184,6 @@ record Reading(
         network.strangers(),
         names(network.unresolved()),
         replica.relay().heardRegions().stream().map(Region::name).toList());
-  }
-
-  private String regionOf(ReplicaId id) {
-    return config.replica(id).region().name();
   }
 
   static ReplicaState.Gateway departed(Departures.Departed gateway, long nowNanos) {

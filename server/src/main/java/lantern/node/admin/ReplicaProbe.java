@@ -56,11 +56,12 @@ public final class ReplicaProbe {
   }
 
   Reading read() throws Stuck {
-    Config config = parts.config();
+    var inForce = parts.config().inForce();
+    Config config = inForce.config();
     ReplicaReport report = report();
     long nowNanos = System.nanoTime();
     return new Reading(
-        config,
+        inForce,
         config.replica(parts.self()).region(),
         Duration.ofNanos(nowNanos - startedNanos),
         notReady(report),

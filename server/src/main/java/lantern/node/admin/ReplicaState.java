@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param bottlenecks the links and egresses that have been seen full, in any region
  * @param column null if its region has only one, or its release has none
  * @param sources one for each other column
+ * @param configRefusal why it has not taken up its changed config file
+ * @param configPending what that file would delete, and so waits for an order
  */
 public record ReplicaState(
     String replica,
@@ -55,7 +57,9 @@ public record ReplicaState(
     List<Bottleneck> bottlenecks,
     @Nullable Column column,
     List<SourceState> sources,
-    Upgrade upgrade) {
+    Upgrade upgrade,
+    @Nullable String configRefusal,
+    List<String> configPending) {
 
   /** Older releases report none of these lists. */
   public ReplicaState {
@@ -64,6 +68,7 @@ public record ReplicaState(
     gateways = Objects.requireNonNullElse(gateways, List.of());
     departedGateways = Objects.requireNonNullElse(departedGateways, List.of());
     bottlenecks = Objects.requireNonNullElse(bottlenecks, List.of());
+    configPending = Objects.requireNonNullElse(configPending, List.of());
     sources = Objects.requireNonNullElse(sources, List.of());
     upgrade = Objects.requireNonNullElse(upgrade, Upgrade.OF_050);
     refused = Objects.requireNonNullElse(refused, List.of());

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import lantern.base.cluster.ReplicaId;
-import lantern.base.config.Config;
+import lantern.base.config.LiveConfig;
 import lantern.node.replica.Controls;
 import lantern.node.replica.Controls.Change;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class Routes implements Guard.Router {
   private static final AdminReply NOT_FROM_TOOL =
       AdminReply.error(403, "forbidden", "send application/json, and not from a web page");
 
-  private final Config config;
+  private final LiveConfig config;
   private final ReplicaId self;
   private final Controls controls;
   private final ReplicaProbe probe;
@@ -66,6 +66,7 @@ final class Routes implements Guard.Router {
           case "GET /v1/cluster" -> cluster(Guard.bearer(exchange.getRequestHeaders()));
           case "POST /v1/members" -> isFromTool(exchange) ? change(exchange) : NOT_FROM_TOOL;
           case "POST /v1/upgrade" -> isFromTool(exchange) ? finishUpgrade() : NOT_FROM_TOOL;
+          case "POST /v1/config" -> isFromTool(exchange) ? apply(exchange) : NOT_FROM_TOOL;
           default -> method.equals("GET") ? ConsoleFiles.find(path).orElse(null) : null;
         });
   }
@@ -94,6 +95,20 @@ final class Routes implements Guard.Router {
     return !headers.containsKey("Origin") && type != null && type.startsWith("application/json");
   }
 
+  private AdminReply apply(HttpExchange exchange) {
+    ApplyRequest request;
+    try {
+      request =
+          Json.read(exchange.getRequestBody().readNBytes(CHANGE_MAX_BYTES), ApplyRequest.class);
+    } catch (IOException e) {
+      request = new ApplyRequest(null);
+    }
+    if (request.apply() == null)
+      return AdminReply.error(400, "bad_request", "send {\"apply\": CONFIG_ID}");
+    if (config.apply(request.apply())) return AdminReply.json(202, request);
+    return AdminReply.error(409, "refused", self + " has another config file");
+  }
+
   private AdminReply finishUpgrade() {
     controls.finishUpgrade();
     return AdminReply.json(202, Map.of());
@@ -112,12 +127,12 @@ final class Routes implements Guard.Router {
           "bad_request",
           "send {\"add\": ID}, {\"remove\": ID}, {\"gone\": [ID, ...]} or {\"form\": [ID, ...]}");
     }
-    if (request.cluster() != null && !request.cluster().equals(config.cluster())) {
+    if (request.cluster() != null && !request.cluster().equals(config.get().cluster())) {
       return AdminReply.error(
           409,
           "refused",
           "%s is of the cluster \"%s\"; check the config's addresses"
-              .formatted(self, config.cluster()));
+              .formatted(self, config.get().cluster()));
     }
     return ReplicaProbe.await(controls.change(change))
         .map(reason -> AdminReply.error(409, "refused", reason))
@@ -125,7 +140,7 @@ final class Routes implements Guard.Router {
   }
 
   private synchronized AdminClient client() {
-    if (client == null) client = new AdminClient(config);
+    if (client == null) client = new AdminClient(config, 0);
     return client;
   }
 }

@@ -42,7 +42,7 @@ final class GatewayCommand implements Callable<Void> {
   @Override
   public Void call() throws Exception {
     Config config = configOption.load();
-    GatewayServer.run(config, config.region(region), client, admin);
+    GatewayServer.run(configOption::load, config.region(region), client, admin);
     return null;
   }
 }

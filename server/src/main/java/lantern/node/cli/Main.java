@@ -43,6 +43,8 @@ public final class Main {
           RevokeCommand.class,
           StatusCommand.class,
           MembersCommand.class,
+          MoveCommand.class,
+          ConfigCommand.class,
           VouchCommand.class,
           UpgradeCommand.class,
           PrepareCommand.class);

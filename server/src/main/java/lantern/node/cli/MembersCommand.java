@@ -13,8 +13,8 @@ final class MembersCommand {
   @Command(
       description = {
         "Make a replica a voter of its region.",
-        "First list it in the config, restart the others one at a time with that file, and start"
-            + " it. It copies the lanes, but its acknowledgements count only after this.",
+        "First list it in the config file of every process, and start it."
+            + " It copies the lanes, but its acknowledgements count only after this.",
         Credentials.ADMIN_HELP
       })
   int add(
@@ -29,7 +29,7 @@ final class MembersCommand {
   @Command(
       description = {
         "End a replica's vote in its region.",
-        "Afterwards stop it, take it out of the config, and restart the others one at a time."
+        "Afterwards stop it, and take it out of the config."
             + " To replace a machine, use none of this: start the same ID on an empty folder.",
         Credentials.ADMIN_HELP
       })

@@ -92,11 +92,13 @@ final class PrepareCommand implements Callable<Void> {
     String config = write("lantern.yaml", text);
     Config large = Config.load(Path.of(config)).with(AS_IF_LARGE);
     for (String id : REPLICAS) {
-      start(() -> Server.run(large, new ReplicaId(id), dir.resolve(id), Optional.empty(), true));
+      start(
+          () ->
+              Server.run(() -> large, new ReplicaId(id), dir.resolve(id), Optional.empty(), true));
     }
     String client = addresses.removeLast();
     String admin = addresses.removeLast();
-    start(() -> GatewayServer.run(large, large.region("a"), address(client), address(admin)));
+    start(() -> GatewayServer.run(() -> large, large.region("a"), address(client), address(admin)));
 
     // The generator is a process of its own, and takes the gateway for the first replica.
     String target = write("target.yaml", text.replace(addresses.getFirst(), client));

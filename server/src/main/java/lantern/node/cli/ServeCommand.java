@@ -55,7 +55,7 @@ final class ServeCommand implements Callable<Void> {
   public Void call() throws Exception {
     Config config = configOption.load();
     Server.run(
-        config,
+        configOption::load,
         config.replica(id).id(),
         data,
         Optional.ofNullable(bind),

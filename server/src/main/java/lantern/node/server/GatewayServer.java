@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -15,8 +16,10 @@ import lantern.base.access.Origins;
 import lantern.base.access.Security;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
+import lantern.base.config.LiveConfig;
 import lantern.base.config.Notation;
 import lantern.base.meter.Meters;
 import lantern.base.serve.ServedTopics;
@@ -29,10 +32,14 @@ import lantern.slices.consume.Upstream;
 import lantern.slices.message.Census;
 
 /** Builds a gateway: a replica's client port, over links to replicas in place of a log. */
-public final class GatewayServer {
+public final class GatewayServer implements LiveConfig.Subject {
   private static final System.Logger LOG = System.getLogger(GatewayServer.class.getName());
 
-  private final Config config;
+  private final LiveConfig live;
+
+  /** The client port's. */
+  private final Topology topology;
+
   private final Meters meters = new Meters();
   private final Security security;
   private final LinkThread<Upstream> links;
@@ -45,10 +52,10 @@ public final class GatewayServer {
   private GatewayServer(
       Config config, Region region, InetSocketAddress client, InetSocketAddress adminAddress)
       throws IOException {
-    this.config = config;
+    this.live = new LiveConfig(config, config, region, Optional.empty());
     this.security = Security.open(config);
     this.isWarm = WarmUp.start(config);
-    var topology = config.topology();
+    topology = config.topology();
     String name = Notation.hostAndPort(adminAddress);
     links = linksOf(config, region, name, security, this::census);
     var upstream = links.core;
@@ -75,7 +82,7 @@ public final class GatewayServer {
     admin =
         new GatewayAdmin(
             new GatewayAdmin.Parts(
-                config,
+                live,
                 region,
                 name,
                 security,
@@ -91,9 +98,10 @@ public final class GatewayServer {
 
   /** Never returns. SIGTERM drains the gateway and ends the process with code 0. */
   public static void run(
-      Config config, Region region, InetSocketAddress client, InetSocketAddress admin)
+      Supplier<Config> file, Region region, InetSocketAddress client, InetSocketAddress admin)
       throws IOException, InterruptedException {
     Server.prepareProcess();
+    var config = file.get();
     var leave = new Thread(() -> Exit.halt(0), "leave");
     Runtime.getRuntime().addShutdownHook(leave);
     try {
@@ -106,7 +114,25 @@ public final class GatewayServer {
     var server = new GatewayServer(config, region, client, admin);
     Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
     LOG.log(System.Logger.Level.INFO, "a gateway of {0} started", region);
-    Thread.currentThread().join();
+    Server.reviewForEver(() -> server.live.review(file, server));
+  }
+
+  /** It has no log. A file that lacks a voter only leaves it fewer replicas to choose from. */
+  @Override
+  public Set<ReplicaId> voters() {
+    return Set.of();
+  }
+
+  @Override
+  public boolean isRemoved(Region region) {
+    return links.core.isRemoved(region);
+  }
+
+  @Override
+  public void adopt(Config next) {
+    security.adopt(next);
+    links.adopt(next);
+    topology.become(next.topology(), System.nanoTime());
   }
 
   /** Starts only a gateway's links to its replicas, to put those under load. */
@@ -156,7 +182,7 @@ public final class GatewayServer {
   private void stop() {
     stopping = true;
     links.core.sendCensus();
-    port.drain(config.drain());
+    port.drain(live.get().drain());
     LOG.log(System.Logger.Level.INFO, "stopped");
     // A signal would otherwise set the exit code.
     Exit.halt(0);

@@ -11,13 +11,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lantern.base.access.Origins;
 import lantern.base.access.Security;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
+import lantern.base.config.InForceFile;
+import lantern.base.config.LiveConfig;
 import lantern.base.log.Room;
 import lantern.base.meter.Meters;
 import lantern.base.serve.ServedTopics;
@@ -32,40 +37,56 @@ import lantern.storage.index.IndexLimits;
 import lantern.storage.index.Indexes;
 
 /** Builds one replica from its parts, and takes it down in order. */
-public final class Server {
+public final class Server implements LiveConfig.Subject {
   private static final System.Logger LOG = System.getLogger(Server.class.getName());
 
   /** Beyond {@code drain}: for publishes under way, and for other regions to turn elsewhere. */
   private static final Duration HANDOVER_MAX = Duration.ofSeconds(5);
+
+  /** How often the config file is read. */
+  private static final Duration REVIEW_EVERY = Duration.ofSeconds(2);
 
   private static final Duration CLOSE_MAX = Duration.ofSeconds(4);
 
   private static final Executor ADDRESS_WRITER =
       task -> Thread.ofPlatform().name("addresses").daemon().start(task);
 
-  private final Config config;
+  private final LiveConfig live;
+  private final InForceFile record;
+  private final ReplicaId self;
+  private final Security security;
+  private final Optional<OtherColumns> others;
   private final CoreThread core = new CoreThread("core");
   private final Meters meters = new Meters();
+
+  /** The client port's. */
+  private final Topology topology;
+
   private final Disk disk;
   private final Indexes indexes;
   private final RunningReplica replica;
   private final ClientPort gateway;
   private final GatewayThreads gateways;
   private final DepartureBook departures;
+  private volatile boolean isStopping;
 
-  private Server(Config config, ReplicaId self, Path data, Optional<String> bindHost)
+  private Server(Config file, ReplicaId self, Path data, Optional<String> bindHost)
       throws IOException {
-    this.config = config;
-    var listed = config.replica(self);
-    var topology = config.topology();
+    this.self = self;
+    var listed = file.replica(self);
+    record = new InForceFile(data);
+    live = new LiveConfig(record.formerOr(file), file, listed.region(), Optional.of(self));
+    var config = live.get();
+    topology = config.topology();
     var addressFile = data.resolve("addresses");
     var book = AddressBook.read(addressFile, hostsIn(config), ADDRESS_WRITER);
     var binding = new Binding(bindHost, book);
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
-    var security = Security.open(config, self);
+    security = Security.open(config, self);
     var isWarm = WarmUp.start(config);
     disk = Disk.open(data, config.cluster(), self, topology, core::wake);
     book.keepIn(addressFile);
+    record.save(config);
     indexes =
         Indexes.open(
             disk,
@@ -76,7 +97,7 @@ public final class Server {
             core::wake);
     meters.watch(indexes::keys);
     meters.watch(indexes::topicsInMemory);
-    var others = OtherColumns.start(config, self, disk.column(), security.peerTls(), book);
+    others = OtherColumns.start(config, self, disk.column(), security.peerTls(), book);
     replica =
         new RunningReplica(core, config, self, disk, indexes, others, security.peerTls(), book);
     replica.notReadyUntil(isWarm);
@@ -118,7 +139,7 @@ public final class Server {
     Admin.start(
         binding.of(listed.admin()),
         new Admin.Parts(
-            config,
+            live,
             self,
             security,
             replica,
@@ -136,9 +157,31 @@ public final class Server {
             meters));
   }
 
+  @Override
+  public Set<ReplicaId> voters() {
+    return replica.allVoters();
+  }
+
+  @Override
+  public boolean isRemoved(Region region) {
+    return false;
+  }
+
+  /** From the disk outwards, so that no part is asked for a lane that those behind it lack. */
+  @Override
+  public void adopt(Config next) throws IOException {
+    disk.add(self, next.topology());
+    indexes.adopt(next.topology(), next.retention());
+    security.adopt(next);
+    replica.adopt(next);
+    gateways.adopt(next);
+    others.ifPresent(columns -> columns.adopt(next));
+    topology.become(next.topology(), System.nanoTime());
+  }
+
   private static Set<String> hostsIn(Config config) {
     return config.replicas().stream()
-        .flatMap(it -> Stream.of(it.peer(), it.client(), it.admin()))
+        .flatMap(Config.Replica::addresses)
         .map(InetSocketAddress::getHostString)
         .collect(Collectors.toSet());
   }
@@ -149,15 +192,37 @@ public final class Server {
    * @param needsNoOrder its region forms whenever all the replicas are up and empty
    */
   public static void run(
-      Config config, ReplicaId self, Path data, Optional<String> bindHost, boolean needsNoOrder)
+      Supplier<Config> file,
+      ReplicaId self,
+      Path data,
+      Optional<String> bindHost,
+      boolean needsNoOrder)
       throws IOException, InterruptedException {
     prepareProcess();
+    var config = file.get();
     Heap.growInBackground(config.replicas().size());
     var server = new Server(config, self, data, bindHost);
     if (needsNoOrder) server.replica.formWithNoOrder();
     Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
     LOG.log(System.Logger.Level.INFO, "{0} started on {1}", self, data);
-    Thread.currentThread().join();
+    reviewForEver(() -> server.review(file));
+  }
+
+  private void review(Supplier<Config> file) {
+    if (!isStopping) live.review(file, this);
+    record.save(live.get());
+  }
+
+  /** A config that is half taken up is no state to go on from. */
+  static void reviewForEver(Runnable review) throws InterruptedException {
+    while (true) {
+      Thread.sleep(REVIEW_EVERY);
+      try {
+        review.run();
+      } catch (RuntimeException fault) {
+        crash(Thread.currentThread(), fault);
+      }
+    }
   }
 
   static void prepareProcess() {
@@ -174,8 +239,9 @@ public final class Server {
   }
 
   private void stop() {
+    isStopping = true;
     replica.startDraining();
-    gateway.drain(config.drain());
+    gateway.drain(live.get().drain());
     replica.awaitDrained(HANDOVER_MAX);
     core.stop();
     // All that was acknowledged is synced already, so a disk that hangs is not waited for.

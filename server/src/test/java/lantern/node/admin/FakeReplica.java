@@ -20,6 +20,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
+import lantern.base.config.LiveConfig;
 import lantern.base.log.Room;
 import lantern.base.meter.Histogram;
 import lantern.base.meter.Meters;
@@ -79,7 +80,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
         Admin.start(
             new InetSocketAddress("127.0.0.1", 0),
             new Admin.Parts(
-                config,
+                new LiveConfig(config, config, config.replica(ID).region(), Optional.of(ID)),
                 ID,
                 security,
                 this,

@@ -79,7 +79,9 @@ public final class States {
         bottlenecks,
         column,
         List.of(),
-        upgrade);
+        upgrade,
+        null,
+        List.of());
   }
 
   /** The last {@code down} replicas do not answer. */

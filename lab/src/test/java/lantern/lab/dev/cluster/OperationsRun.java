@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.lab.dev.DevCluster;
 import lantern.lab.dev.DevLayout;
@@ -57,18 +56,20 @@ class OperationsRun {
         DevLayout.of(folder, List.of("lisbon", "virginia", "sydney"), 3)
             .withSetting("retention", "30s");
     cluster = new DevCluster(Keys.secure(plan).withJvm(Jvm.FULL));
-    var http = HttpClient.newBuilder().sslContext(oldKeys.clientContext(newKeys));
-    traffic = new Traffic(cluster, "board", http, () -> Optional.of(signing.token()));
+    traffic = newTraffic("board");
   }
 
   @Test
   void nothingIsLostAndNoClientIsReset() throws Throwable {
     step("start", this::startUnderLoad);
     step("restart every replica", () -> cluster.replicas().forEach(this::restart));
-    step("grow Lisbon to 5", this::grow);
-    step("shrink Lisbon to 3", this::shrink);
+    step("grow Lisbon to 5", () -> operator().grow(LISBON, 2));
+    step(
+        "shrink Lisbon to 3",
+        () -> operator().shrink(LISBON, cluster.replicas(LISBON).subList(3, 5)));
+    step("add and remove Oregon", this::addAndRemoveRegion);
+    step("move Lisbon", () -> operator().move(LISBON));
     step("replace a machine", this::replaceMachine);
-    step("add Oregon", this::addRegion);
     step("rotate all keys", this::rotateKeys);
     traffic.judgeAloud();
     assertEquals(List.of(), failedPublishes, "publishes that failed on replicas left running");
@@ -100,29 +101,6 @@ class OperationsRun {
     traffic.takeSetbacks();
   }
 
-  private void grow() throws Exception {
-    var running = cluster.replicas();
-    cluster.replan(cluster.plan().withRegion(LISBON, 5));
-    var added = cluster.replicas(LISBON).subList(3, 5);
-    running.forEach(this::restart);
-    cluster.start();
-    traffic.rebalance();
-    for (var replica : added) members("add", replica);
-    Await.until("five voters", () -> inspector().voterCounts(LISBON).equals(Set.of(5)));
-  }
-
-  private void shrink() throws Exception {
-    var removed = cluster.replicas(LISBON).subList(3, 5);
-    for (var replica : removed) members("remove", replica);
-    for (var replica : removed) assertEquals(0, replica.stop().join(), replica + "'s exit code");
-    cluster.replan(cluster.plan().withRegion(LISBON, 3));
-    traffic.rebalance();
-    traffic.awaitProgress();
-    noteFailuresExceptOn(removed);
-    cluster.replicas().forEach(this::restart);
-    assertEquals(Set.of(3), inspector().voterCounts(LISBON));
-  }
-
   /** The machine dies unannounced, so publishes may fail until its lanes have new leaders. */
   private void replaceMachine() {
     inspector().leader(LISBON).wipe();
@@ -132,18 +110,25 @@ class OperationsRun {
     traffic.takeSetbacks();
   }
 
-  private void addRegion() {
-    var running = cluster.replicas();
-    var homes = cluster.regions();
-    cluster.replan(cluster.plan().withRegion(OREGON, 3));
-    running.forEach(this::restart);
-    cluster.start();
-    inspector().awaitNoProblem();
-    traffic.rebalance();
-    publish(OREGON, LISBON);
-    publish(LISBON, OREGON);
-    traffic.watch(cluster.regions(), OREGON, NOW);
-    homes.forEach(region -> traffic.watch(List.of(OREGON), region, NOW));
+  private void addAndRemoveRegion() throws Exception {
+    operator().addRegion(OREGON, 3);
+    try (var visitors = newTraffic("visit")) {
+      visitors.publish(OREGON, LISBON);
+      visitors.publish(LISBON, OREGON);
+      cluster.regions().forEach(region -> visitors.watch(List.of(LISBON, OREGON), region, NOW));
+      visitors.judge();
+      failedPublishes.addAll(visitors.takeSetbacks());
+    }
+    operator().removeRegion(OREGON);
+  }
+
+  private Traffic newTraffic(String board) throws Exception {
+    var http = HttpClient.newBuilder().sslContext(oldKeys.clientContext(newKeys));
+    return new Traffic(cluster, board, http, () -> Optional.of(signing.token()));
+  }
+
+  private LiveChanges operator() {
+    return new LiveChanges(cluster, traffic, this::inspector);
   }
 
   private void rotateKeys() throws Exception {
@@ -181,12 +166,6 @@ class OperationsRun {
 
   private void publish(Region home, Region through) {
     for (int i = 0; i < WRITERS_PER_ROUTE; i++) traffic.publish(home, through);
-  }
-
-  private void members(String verb, ReplicaProcess replica)
-      throws IOException, InterruptedException {
-    var result = inspector().run(LISBON, "members", verb, replica.id().name());
-    assertEquals(0, result.exitCode(), result.output());
   }
 
   private Inspector inspector() {

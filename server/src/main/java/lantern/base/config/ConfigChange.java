@@ -1,0 +1,150 @@
+package lantern.base.config;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+
+/**
+ * What going from one config to another would mean.
+ *
+ * @param from the one in force
+ */
+record ConfigChange(Config from, Config to) {
+  /** Why a process of this region cannot take the change up while it runs. */
+  Optional<String> needsRestart(Region region, Optional<ReplicaId> self) {
+    var next = held().topology();
+    if (!to.topology().has(region)) return Optional.of(unlisted("region " + region));
+    if (self.isPresent() && !next.has(self.get())) return Optional.of(unlisted("id " + self.get()));
+    var fixed = new LinkedHashMap<String, Function<Config, Object>>();
+    fixed.put("auth", it -> it.auth().map(ConfigChange::meaningOf));
+    fixed.put("client_tls", it -> it.clientTls().map(ConfigChange::meaningOf));
+    fixed.put(
+        "peer_tls",
+        it -> it.peerTls().map(tls -> List.of(tls.ca().path(), meaningOf(tls.identity()))));
+    fixed.put("allowed_origins", Config::allowedOrigins);
+    fixed.put("allowed_hosts", Config::allowedHosts);
+    fixed.put("its own addresses", it -> self.map(it::replica));
+    fixed.put("its region's count of columns", it -> it.topology().columns(region).size());
+    fixed.values().removeIf(part -> part.apply(from).equals(part.apply(held())));
+    if (fixed.isEmpty()) return Optional.empty();
+    return Optional.of("only a restart can change " + String.join(" and ", fixed.keySet()));
+  }
+
+  /** Only the logs say who votes, and a replica that is not listed would no longer be heard. */
+  Optional<String> dropsVoters(Set<ReplicaId> voters) {
+    var next = held().topology();
+    var dropped =
+        from.replicas().stream()
+            .map(Config.Replica::id)
+            .filter(id -> voters.contains(id) && !next.has(id))
+            .toList();
+    if (dropped.isEmpty()) return Optional.empty();
+    return Optional.of(
+        "the file lacks the voters " + dropped + "; list them, or run `lantern members remove`");
+  }
+
+  /** What the change would delete. */
+  List<String> deletions() {
+    var all = new ArrayList<String>();
+    if (to.retention().compareTo(from.retention()) < 0) {
+      all.add(
+          falls("retention", Config::retention)
+              + ": older events expire, and their cursors are reset");
+    }
+    if (to.maxHold().compareTo(from.maxHold()) < 0) {
+      all.add(
+          falls("max_hold", Config::maxHold) + ": events held longer for an absent region expire");
+    }
+    for (var region : removedRegions()) {
+      all.add(
+          "the region %s is removed: every event and topic of that home is deleted"
+              .formatted(region));
+    }
+    return all;
+  }
+
+  List<Region> removedRegions() {
+    var next = to.topology();
+    return from.topology().regions().stream().filter(region -> !next.has(region)).toList();
+  }
+
+  /**
+   * The new config less its {@link #deletions}. Throws {@link ConfigException} if no cluster could
+   * go from the one to the other.
+   */
+  Config held() {
+    if (!from.cluster().equals(to.cluster())) {
+      throw new ConfigException(
+          "the file is of the cluster %s, and not %s".formatted(to.cluster(), from.cluster()));
+    }
+    requireSameRegions(from.replicas(), to);
+    var replicas = new ArrayList<>(to.replicas());
+    var order = new ArrayList<>(to.topology().regions());
+    var lanes = to.lanes();
+    for (var region : removedRegions()) {
+      lanes = lanes.with(region, from.lanes().of(region));
+      order.add(Math.min(order.size(), from.topology().regions().indexOf(region)), region);
+      var taken = from.in(region).stream().flatMap(Config.Replica::addresses).toList();
+      if (order.size() > Topology.MAX_REGIONS
+          || replicas.stream().flatMap(Config.Replica::addresses).anyMatch(taken::contains)) {
+        throw new ConfigException(
+            "the file needs the place or addresses of %s; remove that region by itself first, with `lantern config apply`"
+                .formatted(region));
+      }
+      replicas.addAll(from.in(region));
+    }
+    replicas.sort(Comparator.comparingInt(replica -> order.indexOf(replica.region())));
+    return to.with(
+        longer(Config::retention), longer(Config::maxHold), lanes, List.copyOf(replicas));
+  }
+
+  /** Throws {@link ConfigException} if the file gives one of these ids to another region. */
+  static void requireSameRegions(Collection<Config.Replica> known, Config file) {
+    var next = file.topology();
+    for (var replica : known) {
+      if (!next.has(replica.id()) || next.regionOf(replica.id()).equals(replica.region())) continue;
+      throw new ConfigException(
+          "the file moves %s from %s to %s; an id stays in its region, and a region keeps its name"
+              .formatted(replica.id(), replica.region(), next.regionOf(replica.id())));
+    }
+  }
+
+  private Duration longer(Function<Config, Duration> setting) {
+    return Collections.max(List.of(setting.apply(from), setting.apply(to)));
+  }
+
+  private String falls(String name, Function<Config, Duration> setting) {
+    return "%s falls from %s to %s"
+        .formatted(
+            name, Notation.written(setting.apply(from)), Notation.written(setting.apply(to)));
+  }
+
+  private static String unlisted(String what) {
+    return "the file lacks its " + what + "; list that, or stop this process";
+  }
+
+  /** A key file also knows its line, which any edit may shift. */
+  private static Object meaningOf(Config.Auth auth) {
+    Object keys =
+        switch (auth.keys()) {
+          case Config.TokenKeys.HmacSecret(var file) -> file.path();
+          case Config.TokenKeys.PublicKeys(var file) -> file.path();
+          case Config.TokenKeys.Jwks(var url) -> url;
+        };
+    return List.of(auth.keys().getClass(), keys, auth.parties());
+  }
+
+  private static Object meaningOf(Config.Identity identity) {
+    return List.of(identity.cert().path(), identity.key().path());
+  }
+}

@@ -1,0 +1,87 @@
+package lantern.base.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.Yaml;
+
+/**
+ * Records in a data folder what its replica keeps, and for how long, so that a restart is no order
+ * to delete. The record is itself a config file, with only those settings.
+ */
+public final class InForceFile {
+  private static final System.Logger LOG = System.getLogger(InForceFile.class.getName());
+
+  private final Path path;
+  private @Nullable Config saved;
+  private boolean hasWarned;
+
+  public InForceFile(Path dataFolder) {
+    this.path = dataFolder.resolve("in-force.yaml");
+  }
+
+  /** What was last in force, or else the file. A folder of another cluster is refused later. */
+  public Config formerOr(Config file) {
+    if (!Files.exists(path)) return file;
+    try {
+      var former = Config.load(path);
+      return former.cluster().equals(file.cluster()) ? former : file;
+    } catch (ConfigException damage) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "{0}; the config file is taken as it is",
+          damage.getMessage());
+      return file;
+    }
+  }
+
+  /** Call it only once the folder is known to be this process's own. It writes only news. */
+  public synchronized void save(Config config) {
+    if (config.equals(saved)) return;
+    try {
+      SmallFiles.replace(path, textOf(config));
+      saved = config;
+      hasWarned = false;
+    } catch (IOException failure) {
+      if (!hasWarned) LOG.log(System.Logger.Level.WARNING, "cannot write {0}: {1}", path, failure);
+      hasWarned = true;
+    }
+  }
+
+  private static String textOf(Config config) {
+    var regions = new LinkedHashMap<String, List<Map<String, String>>>();
+    for (var it : config.replicas()) {
+      var fields =
+          Map.of(
+              "id",
+              it.id().name(),
+              "client",
+              Notation.hostAndPort(it.client()),
+              "peer",
+              Notation.hostAndPort(it.peer()),
+              "admin",
+              Notation.hostAndPort(it.admin()));
+      regions
+          .computeIfAbsent(it.region().name(), _ -> new ArrayList<>())
+          .add(new TreeMap<>(fields));
+    }
+    var top = new LinkedHashMap<String, Object>();
+    top.put("cluster", config.cluster());
+    top.put("retention", Notation.written(config.retention()));
+    top.put("max_hold", Notation.written(config.maxHold()));
+    var lanes = new LinkedHashMap<String, Integer>();
+    config.replicas().forEach(it -> lanes.put(it.region().name(), config.lanes().of(it.region())));
+    top.put("lanes", lanes);
+    top.put("regions", regions);
+    // These are required, and come last, so a record that is cut short is not valid.
+    List.of("auth", "client_tls", "peer_tls").forEach(unused -> top.put(unused, "none"));
+    return "# Written by Lantern: what this folder keeps. Do not edit it, or serve with it.\n"
+        + new Yaml().dump(top);
+  }
+}

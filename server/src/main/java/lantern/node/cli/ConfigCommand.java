@@ -1,0 +1,93 @@
+package lantern.node.cli;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import lantern.base.config.Config;
+import lantern.base.config.LiveConfig;
+import lantern.node.admin.AdminClient;
+import lantern.node.admin.ClusterView.Answer;
+import lantern.node.admin.ReplicaState;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "config", description = "Carry out a change of the config file that deletes data.")
+final class ConfigCommand {
+  private static final Duration ROUND_GAP = Duration.ofMillis(500);
+
+  /** Every replica has read a changed file by then, or acted on an order. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  @Command(
+      description = {
+        "Say what the changed config file deletes, and then delete it.",
+        "Replicas take up a changed file by themselves. Only a shorter retention or max_hold, or a"
+            + " removed region, waits for this order. It is safe to run this again.",
+        Credentials.ADMIN_HELP
+      })
+  int apply(@Mixin ConfigOption configOption) throws InterruptedException {
+    Config config = configOption.load();
+    try (var client = new AdminClient(config)) {
+      Predicate<ReplicaState> hasFile =
+          it -> it.configId().equals(config.id()) && it.configRefusal() == null;
+      var answers = await(client, config, hasFile);
+      var others = states(answers).filter(hasFile.negate()).toList();
+      if (!others.isEmpty()) {
+        for (var it : others) {
+          complain(
+              it.replica(),
+              it.configRefusal() == null
+                  ? "has another config file"
+                  : LiveConfig.REFUSES + it.configRefusal());
+        }
+        System.err.println(
+            "lantern: nothing was applied. Every running replica must first take up this file.");
+        return 1;
+      }
+      var pending = states(answers).flatMap(it -> it.configPending().stream()).distinct().toList();
+      pending.forEach(what -> System.out.println("Applying: " + Terminal.oneLine(what)));
+      if (!pending.isEmpty()) {
+        client.applyConfig(Credentials.forAdmin(config));
+        answers = await(client, config, it -> it.configPending().isEmpty());
+      }
+      var left =
+          answers.stream()
+              .filter(it -> it.state() == null || !it.state().configPending().isEmpty())
+              .toList();
+      if (left.isEmpty()) {
+        System.out.println(pending.isEmpty() ? "Nothing is pending." : "Applied on every replica.");
+        return 0;
+      }
+      left.forEach(
+          it -> complain(it.id(), Objects.requireNonNullElse(it.error(), "has not applied it")));
+      System.err.printf(
+          "lantern: done on %d of %d replicas. Run this again once the others answer.%n",
+          answers.size() - left.size(), answers.size());
+      return 1;
+    }
+  }
+
+  /** Gives the answers once all that have a state are so, or patience has run out. */
+  private static List<Answer> await(AdminClient client, Config config, Predicate<ReplicaState> isSo)
+      throws InterruptedException {
+    long endNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      var answers =
+          client.view(Credentials.forAdmin(config)).regions().stream()
+              .flatMap(it -> it.replicas().stream())
+              .toList();
+      if (states(answers).allMatch(isSo) || System.nanoTime() - endNanos > 0) return answers;
+      Thread.sleep(ROUND_GAP);
+    }
+  }
+
+  private static Stream<ReplicaState> states(List<Answer> answers) {
+    return answers.stream().map(Answer::state).filter(Objects::nonNull);
+  }
+
+  private static void complain(String replica, String why) {
+    System.err.println(Terminal.oneLine(replica + " " + why));
+  }
+}
