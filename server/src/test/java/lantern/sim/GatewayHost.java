@@ -6,6 +6,8 @@ import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.config.Config;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
@@ -18,6 +20,9 @@ import lantern.slices.message.Census;
 
 /** A gateway's host. It has no disk. */
 public final class GatewayHost extends Host {
+  /** The config file for its next start, if that is not the world's. */
+  Topology ownFile;
+
   private Run process;
 
   GatewayHost(World world, int number, Region region) {
@@ -61,18 +66,26 @@ public final class GatewayHost extends Host {
   }
 
   private static final class Run extends Program {
+    private final Topology topology;
     private final Upstream upstream;
     private final Topics topics;
 
     Run(GatewayHost host) {
       super(host);
-      upstream = Upstream.ofGateway(upstreamParts(), host.region, () -> Census.NONE, nowNanos());
+      topology = (host.ownFile == null ? world.topology : host.ownFile).copy();
+      upstream =
+          Upstream.ofGateway(upstreamParts(topology), host.region, () -> Census.NONE, nowNanos());
       topics = new ServedTopics(this::nowNanos, upstream);
       wake();
     }
 
     UpstreamReport report() {
       return upstream.report(nowNanos());
+    }
+
+    @Override
+    void adopt(Config next) {
+      topology.become(next.topology(), nowNanos());
     }
 
     @Override

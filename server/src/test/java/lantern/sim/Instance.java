@@ -11,6 +11,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
+import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.log.Lane;
 import lantern.base.peer.Endpoint;
@@ -25,6 +26,7 @@ import lantern.node.replica.PublishInbox;
 import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
 import lantern.node.server.Heap;
+import lantern.replication.consensus.Retention;
 import lantern.slices.consume.FirstSearch;
 import lantern.slices.consume.Upstream;
 import lantern.slices.message.Electorate;
@@ -100,12 +102,21 @@ public final class Instance extends Program {
     this.publishes = new PublishInbox(replica::publish, newBeat(), this::wake);
     world.orders.started(this);
     if (disk.column().count() > 1) {
-      upstream = Upstream.ofReplica(upstreamParts(), machine.id, disk.column(), nowNanos());
+      upstream = Upstream.ofReplica(upstreamParts(topology), machine.id, disk.column(), nowNanos());
       routed = new ServedTopics(this::nowNanos, upstream, indexes.topics());
       search = new FirstSearch(upstream);
     }
     noteDisk();
     workers.isOpen = true;
+  }
+
+  @Override
+  void adopt(Config next) throws IOException {
+    disk.add(machine.id, next.topology());
+    indexes.adopt(next.topology(), next.retention());
+    replica.adopt(new Retention.Policy(next.retention(), next.maxHold()));
+    topology.become(next.topology(), nowNanos());
+    lanes.removeIf(lane -> !topology.has(lane.id().home()));
   }
 
   private Lane open(LaneId id) {
