@@ -105,7 +105,8 @@ public final class RelayJudge implements Watcher {
       for (var lane : world.topology.lanes()) {
         var pullers =
             world.in(region).stream()
-                .filter(it -> it.isUp() && Inspection.isPuller(relay(it), lane, it.nowNanos()));
+                .filter(it -> it.isUp() && it.process.topology.has(lane.home()))
+                .filter(it -> Inspection.isPuller(relay(it), lane, it.nowNanos()));
         require(pullers.count() <= 1, "a region with no failure has one puller for each lane");
       }
     }

@@ -1,0 +1,147 @@
+package lantern.base.config;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LiveConfigTest implements LiveConfig.Subject {
+  private static final String FILE =
+      """
+      cluster: boards
+      auth: {hmac_secret_file: jwt.key}
+      client_tls: none
+      peer_tls: none
+      regions:
+        a:
+          - {id: a1, client: "h:1", peer: "h:2", admin: "h:3"}
+          - {id: a2, client: "h:4", peer: "h:5", admin: "h:6"}
+        no:
+          - {id: 010, client: "[::1]:7", peer: "h:8", admin: "h:9"}
+      lanes: {no: 2}
+      retention: 1h
+      """;
+
+  private final Path file;
+  private final InForceFile record;
+  private final List<Config> adopted = new ArrayList<>();
+  private final Config first;
+  private LiveConfig live;
+
+  LiveConfigTest(@TempDir Path folder) throws IOException {
+    file = Files.writeString(folder.resolve("lantern.yaml"), FILE);
+    record = new InForceFile(folder);
+    first = Config.load(file);
+    live = start();
+  }
+
+  @Test
+  void aFileCutShortAnywhereChangesNothing() throws IOException {
+    for (int length = 0; length < FILE.length(); length++) {
+      write(FILE.substring(0, length));
+      assertEquals(first.replicas(), live.get().replicas());
+      assertEquals(first.topology().lanes(), live.get().topology().lanes());
+      assertEquals(first.retention(), live.get().retention());
+    }
+  }
+
+  @Test
+  void aFileIsTakenOnlyOnceItHasStoodStill() throws IOException {
+    Files.writeString(file, "# This shifts every line.\n" + FILE.replace("h:5", "g:5"));
+    review();
+    assertEquals(List.of(), adopted);
+    review();
+    review();
+    assertEquals(List.of(Config.load(file)), adopted);
+  }
+
+  @Test
+  void aFileIsRefusedWholeWithItsCause() throws IOException {
+    assertRefused("h:1", "h:11", "only a restart can change its own addresses");
+    assertRefused("jwt.key", "other.key", "only a restart can change auth");
+    assertRefused("boards", "staging", "of the cluster staging");
+    assertRefused("id: a2", "id: a3", "lacks the voters [a2]");
+    assertRefused("id: a1", "id: a3", "lacks its id a1");
+    assertRefused("no:", "on:", "moves 010 from no to on");
+    assertRefused("no: 2", "no: 4", "no has 2 lanes");
+    assertRefused("peer_tls", "pear_tls", "unknown setting");
+    assertEquals(List.of(), adopted);
+    write(FILE);
+    assertEquals(Optional.empty(), live.inForce().refusal());
+  }
+
+  @Test
+  void deletionsWaitThroughARestartAndTheRestDoesNot() throws IOException {
+    write(FILE.substring(0, FILE.indexOf("  no:")) + "max_hold: 2h\n");
+    record.save(live.get());
+    var before = live.inForce();
+    live = start();
+    assertEquals(before, live.inForce());
+    assertEquals(2, before.pending().size());
+    assertEquals(Duration.ofHours(2), live.get().maxHold());
+
+    assertFalse(live.apply(first.id()));
+    assertTrue(live.apply(Config.load(file).id()));
+    review();
+    assertEquals(Config.load(file), live.get());
+  }
+
+  @Test
+  void anOrderIsSpentOnce() throws IOException {
+    write(FILE.replace("1h", "1m"));
+    live.apply(Config.load(file).id());
+    review();
+    write(FILE);
+    write(FILE.replace("1h", "1m"));
+    assertEquals(Duration.ofHours(1), live.get().retention());
+  }
+
+  private void assertRefused(String text, String replacement, String cause) throws IOException {
+    write(FILE.replace(text, replacement).replace("1h", "2h"));
+    String refusal = live.inForce().refusal().orElse("taken");
+    assertTrue(refusal.contains(cause), refusal);
+  }
+
+  private LiveConfig start() {
+    var config = Config.load(file);
+    return new LiveConfig(
+        record.formerOr(config), config, new Region("a"), Optional.of(new ReplicaId("a1")));
+  }
+
+  private void write(String text) throws IOException {
+    Files.writeString(file, text);
+    review();
+    review();
+  }
+
+  private void review() {
+    live.review(() -> Config.load(file), this);
+  }
+
+  @Override
+  public Set<ReplicaId> voters() {
+    return Set.of(new ReplicaId("a1"), new ReplicaId("a2"), new ReplicaId("010"));
+  }
+
+  @Override
+  public boolean isRemoved(Region region) {
+    return false;
+  }
+
+  @Override
+  public void adopt(Config next) {
+    adopted.add(next);
+  }
+}
