@@ -140,6 +140,7 @@ public final class Seeds {
           case "columns" -> seed -> run(seed, Settings::drawInColumns);
           case "files" -> Seeds::runWithFileFaults;
           case "strays" -> Seeds::runWithStrays;
+          case "configs" -> Reconfigurations::run;
           case "rollbacks" -> Rollbacks::run;
           case "small-disks" -> SmallDisks::run;
           case "lasting" -> SmallDisks::runWithLastingFaults;

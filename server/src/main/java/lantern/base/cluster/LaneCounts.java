@@ -1,6 +1,7 @@
 package lantern.base.cluster;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -23,5 +24,12 @@ public record LaneCounts(int usual, Map<Region, Integer> exceptions) {
 
   public int most(Collection<Region> homes) {
     return homes.stream().mapToInt(this::of).max().orElse(usual);
+  }
+
+  public LaneCounts with(Region home, int count) {
+    if (of(home) == count) return this;
+    var more = new HashMap<>(exceptions);
+    more.put(home, count);
+    return new LaneCounts(usual, Map.copyOf(more));
   }
 }

@@ -177,6 +177,7 @@ public final class Disk implements AutoCloseable {
 
   /** Opens the logs of the homes that a changed config file adds. It waits for the disk. */
   public void add(ReplicaId self, Topology next) throws IOException {
+    floor.storeLanes(next);
     store.add(next.regionOf(self), next.lanes(), wasCopy);
   }
 

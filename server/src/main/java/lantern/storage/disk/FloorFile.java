@@ -3,11 +3,12 @@ package lantern.storage.disk;
 import java.io.IOException;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
+import lantern.base.cluster.Topology;
 
 /** Keeps a folder's floor as the format in its {@link Identity}, which every release checks. */
 final class FloorFile implements Levels.Folder {
   private final Volume volume;
-  private final Identity identity;
+  private Identity identity;
   private final Runnable wakeWriter;
   private volatile FeatureLevel stored;
   private volatile FeatureLevel wanted;
@@ -34,8 +35,23 @@ final class FloorFile implements Levels.Folder {
     return stored.isBelow(wanted);
   }
 
-  /** Call it on one thread only. */
-  void store() throws IOException {
+  /** A new home's count of lanes must be on disk before any of its logs. */
+  synchronized void storeLanes(Topology topology) throws IOException {
+    var lanes = identity.lanes();
+    for (var home : topology.regions()) lanes = lanes.with(home, topology.laneCounts().of(home));
+    if (lanes.equals(identity.lanes())) return;
+    var next =
+        new Identity(
+            Identity.formatOf(stored),
+            identity.cluster(),
+            identity.region(),
+            identity.replica(),
+            lanes);
+    next.store(volume);
+    identity = next;
+  }
+
+  synchronized void store() throws IOException {
     var level = wanted;
     identity.inFormat(Identity.formatOf(level)).store(volume);
     stored = level;
