@@ -2,6 +2,7 @@ package lantern.sim;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,8 @@ import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+import lantern.base.config.Config;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
@@ -78,9 +81,12 @@ public abstract class Program {
   /** Lets the judges look. */
   abstract void turned();
 
-  Upstream.Parts upstreamParts() {
+  /** Takes up a changed config file, as the server does. */
+  abstract void adopt(Config next) throws IOException;
+
+  Upstream.Parts upstreamParts(Topology topology) {
     return new Upstream.Parts(
-        world.topology,
+        topology,
         (peer, service) -> world.wires.dial(this, peer, service),
         1000,
         world.any(world.windowBytes),

@@ -12,9 +12,11 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -39,6 +41,7 @@ public final class DevCluster implements AutoCloseable {
   private final Ports ports;
   private final DevWan wan = new DevWan(Geography::delayMs);
   private final HttpClient http = newHttpClient();
+  private final Set<ReplicaId> retired = new HashSet<>();
   private volatile DevLayout plan;
   private volatile List<ReplicaProcess> processes = List.of();
 
@@ -63,8 +66,8 @@ public final class DevCluster implements AutoCloseable {
   }
 
   /**
-   * Rewrites the config files, which each replica reads when it next starts. New replicas are not
-   * started, and those no longer in the plan are killed.
+   * Rewrites the config files, which the running processes take up. New replicas are not started,
+   * and those no longer in the plan are killed.
    */
   public synchronized void replan(DevLayout next) {
     var kept = new ArrayList<ReplicaProcess>();
@@ -75,10 +78,17 @@ public final class DevCluster implements AutoCloseable {
               for (int number = 1; number <= count + next.gateways(); number++)
                 kept.add(findOrAdd(region, regions.indexOf(region), number, next));
             });
+    kept.removeIf(process -> retired.contains(process.id()));
     processes.stream().filter(old -> !kept.contains(old)).forEach(ReplicaProcess::kill);
     processes = List.copyOf(kept);
     plan = next;
     regions.forEach(this::writeConfig);
+  }
+
+  /** Takes these out of the config files for good, whatever their numbers. */
+  public synchronized void retire(List<ReplicaProcess> replicas) {
+    replicas.forEach(replica -> retired.add(replica.id()));
+    replan(plan);
   }
 
   public DevLayout plan() {
