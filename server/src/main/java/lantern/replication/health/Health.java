@@ -123,6 +123,7 @@ public final class Health implements Endpoint {
     bulk.list(ids, nowNanos);
     forwarding.list(ids, nowNanos);
     detector.list(ids, nowNanos);
+    vitals.relist();
     neighbours.list(ids);
     chokes.setNeighbours(ids.size());
   }

@@ -32,8 +32,10 @@ final class Vitals {
   /** For its column's lanes, of each home that is spread over columns. */
   private final Map<Lane, String> columnKeys = new HashMap<>();
 
-  private final WorkerWatch workerWatch;
-  private final DiskWatch diskWatch;
+  private final List<Lane> homeLanes;
+  private List<Lane> watched = List.of();
+  private WorkerWatch workerWatch;
+  private DiskWatch diskWatch;
   private final WaitMeter processor = new WaitMeter();
 
   /** The same without long pauses, which say nothing of how the process runs once they end. */
@@ -54,18 +56,31 @@ final class Vitals {
 
   Vitals(List<Lane> homeLanes, List<Lane> lanes, long nowNanos) {
     this.lanes = lanes;
-    for (var ofHome : lanes.stream().collect(groupingBy(lane -> lane.id().home())).values()) {
-      var own = ofHome.stream().filter(lane -> lane.keeping() == Lane.Keeping.OWN).toList();
-      if (own.size() < ofHome.size())
-        own.forEach(lane -> columnKeys.put(lane, Waits.columnKey(own.getFirst().id())));
-    }
-    this.workerWatch = new WorkerWatch(lanes);
-    this.diskWatch = new DiskWatch(homeLanes, lanes);
+    this.homeLanes = homeLanes;
     this.turnedAtNanos = nowNanos;
     this.wokeAtNanos = nowNanos;
     this.tickedAtNanos = nowNanos;
     this.lagsAtNanos = nowNanos;
     this.hungUntilNanos = nowNanos;
+    watchLanes();
+  }
+
+  /** Call it whenever the list of lanes may have changed. */
+  void relist() {
+    if (!watched.equals(lanes)) watchLanes();
+  }
+
+  private void watchLanes() {
+    watched = List.copyOf(lanes);
+    columnKeys.clear();
+    peakLags.keySet().retainAll(lanes);
+    for (var ofHome : lanes.stream().collect(groupingBy(lane -> lane.id().home())).values()) {
+      var own = ofHome.stream().filter(lane -> lane.keeping() == Lane.Keeping.OWN).toList();
+      if (own.size() < ofHome.size())
+        own.forEach(lane -> columnKeys.put(lane, Waits.columnKey(own.getFirst().id())));
+    }
+    workerWatch = new WorkerWatch(watched);
+    diskWatch = new DiskWatch(homeLanes, watched);
   }
 
   /**
