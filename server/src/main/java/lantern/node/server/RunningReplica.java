@@ -118,7 +118,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             System::currentTimeMillis,
             System.nanoTime());
     var beat = Metronome.of(topology, topology.regionOf(self));
-    this.followersPaceNanos = beat.halfNanos();
+    this.followersPaceNanos = others.isPresent() ? beat.halfNanos() : PacedLoop.QUICKEST_PACE_NANOS;
     this.publishes = new PublishInbox(replica::publish, beat, core::wake);
   }
 
