@@ -30,3 +30,14 @@ Three runs each of `bench/steady`, in turns, of 0.5.0 and of 3c3069df, which is 
 | p99; an acknowledgement's p99 | 70 to 82; 37 to 43 ms | 70 to 74; 39 to 42 ms |
 
 All six runs said that the generator ran out of connections, in a phase that was not kept. The workload had 64. It now has 300.
+
+## The first run after the beat, the paced backlog and the one judge
+
+**The questions.** Forty replicas cannot carry the full feed on one machine, so only real hosts can answer these.
+
+1. What does a replica of 40 now cost, beside 0.5.0 on the same hosts?
+2. Does a returning region spare its own publishes and viewers, and how soon is it level?
+3. Do starved and dying hosts cost less?
+4. Should a new home have one lane or eight?
+
+It needs the layout `one-region`: 96 hosts and 389 cores.
