@@ -162,6 +162,8 @@ final class EventSubscription extends Subscription {
   }
 
   private void reset(Cursor head, Frame.Reason reason) {
+    inAnyEpoch = null;
+    search = null;
     epoch = head.epoch();
     seq = milestoneSeq = head.seq();
     answer(new Frame.Reset(feed.topic, head, reason, quietSince(head)));

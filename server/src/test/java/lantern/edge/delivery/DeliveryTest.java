@@ -172,6 +172,20 @@ class DeliveryTest {
   }
 
   @Test
+  void butNotOneThatBeginsAfterAResetHasAnsweredIt() {
+    topics.publish(BOARD, 3);
+    topics.expireAll(BOARD);
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, FIRST);
+    assertEquals(List.of("EXPIRED 3"), withoutStatuses(reader));
+
+    topics.loseHistory();
+    topics.publish(BOARD, 2);
+    scene.pass(200);
+    assertEquals(List.of("UNKNOWN_CURSOR 2"), withoutStatuses(reader));
+  }
+
+  @Test
   void eventsThatPassedNoTapAreRead() {
     var reader = scene.following(BOARD);
     topics.publish(BOARD, 1);
