@@ -54,4 +54,6 @@ A topic's mark already held the position at which its epoch starts. Two more mar
 
 **Tests.** The marked test in `stale-snapshots.test.ts` passes. `follow.test.ts` has a level snapshot and one that is ahead. Every simulated viewer checks each claim, and `EditedInEpochTest` has a third mutant.
 
+**A slip.** A gateway's head at first left the new field out when it had no value. `UpgradeTest` then had a later release's field read in its place, and the viewers' check caught the false claim.
+
 **Not the same kind.** A page that witnesses a rollback says `live` until its seal has been judged. No snapshot is involved. To wait for the verdict would keep pages from `live` whenever a desk is slow or full.

@@ -1,0 +1,72 @@
+# A storm on cold code
+
+## The problem
+
+A process's first storm takes up to twice as long as its third. The compiler takes 350 to 750 µs for each returning viewer, and the code that waits for it is slower too. **Nothing here has solved that.**
+
+## Method
+
+One replica had two cores, 5,500 TLS viewers who stayed, and 5,500 who returned lacking 25 events each. A client in C checked every event, and none was wrong. Six or seven arms ran side by side on 32 virtual cores, three times. The host was busy, so compare within a column. `bench/first-storm` plays a like storm with the project's own generator.
+
+| Seconds until 99.9% were back | First storm | Third | Stayers' slowest round trip, first storm |
+|---|---|---|---|
+| 0.5.0 | 4.7, 5.1, 5.9 | 2.7, 4.2, 3.5 | 0.61, 0.78, 0.93 |
+| With [the lobby](finishing-a-viewer-first.md), revocations and presence | 5.5, 6.0, 6.8 | 2.9, 3.8, 4.5 | 0.12, 0.25, 0.16 |
+| That, and a patient queue | 4.9, 7.0, 6.2 | 2.5, 3.8, 4.1 | 0.22, 0.20, 0.17 |
+| The queue, and the compiler at nice 19 | 4.6, 5.9, 5.2 | 3.0, 3.6, 3.9 | 0.26, 0.19, 0.21 |
+| The queue, and a rehearsal that overlapped the storm | 8.3, 9.9, 12.7 | 3.0, 3.0, 2.4 | 0.18, 0.18, 0.23 |
+
+The second row's first storm is 15% longer than that of 0.5.0. Which change costs that was not traced.
+
+| With only 200 who stayed | First storm |
+|---|---|
+| 0.5.0 | 5.7, 6.3, 6.7 |
+| The queue | 7.1, 6.9, 6.6 |
+| The queue and the rehearsal | 5.7, 5.0, 5.5 |
+
+## A patient queue
+
+The JVM raises its thresholds while its compiler is busy, and drops a queued method that has not run for 50 ms. The guess was that a burst's code is therefore never compiled in the calm after it. These options undo both:
+
+```
+-XX:Tier4InvocationThreshold=1000 -XX:Tier4LoadFeedback=1000 -XX:TieredCompileTaskTimeout=600000
+```
+
+One early run, with a niced compiler and a lighter feed, had a first storm almost as cheap as its second. The table shows no gain from the options alone, so they are not shipped.
+
+## A niced compiler
+
+It gained 5 to 16% above, and 16% in one pair without the queue. It then failed its soaks, each on one core beside a control:
+
+| Soak | Niced | Control |
+|---|---|---|
+| Beside busy loops and another cluster: the longest wait for a safepoint | 314 ms | 22 ms |
+| Beside a build, with the queue and a rehearsal: the third storm | 12.1 s | 7.0 s |
+| Nice 10 and a rehearsal, saturated from the start: the first storm | 26.1 s | 18.5 s |
+
+A saturated process never gets its code compiled, and so stays saturated. The last two rows do not part the priority from the rehearsal. Commit 9e81efab has the code.
+
+## A rehearsal
+
+A new process opens a second port on loopback, with throwaway keys and topics in memory. It plays 1,536 returning viewers and as many publish requests to it. Readiness waits for 5 s at most.
+
+At first each wave waited for `live`, and the whole took 24 to 30 s. Waiting for any status takes 10 to 12 s. With that, and 5,500 who stayed, first storms took 4.2 and 3.6 s, against 3.1 in one run without it, on a shared machine.
+
+So it helps only a replica that has had no viewers, and is off unless `-Dlantern.warmUp=true`. It runs none of the log, the index, replay or consensus. Code that was compiled for its stand-ins is probably thrown away when the real ones come.
+
+**Not tried:** replaying real topics in the background, or a whole replica in the rehearsal.
+
+## Where a warm storm's time goes
+
+One profile of a third storm, as shares of about 4,300 samples on the port's threads:
+
+| | Share |
+|---|---|
+| BoringSSL's handshake | 21% |
+| `send` | 18% |
+| Opening and sealing records | 12% |
+| The upgrade | 5% |
+| Tokens | 3% |
+| Heads | 3% |
+
+Replay took 900 samples more, a third of them in zstd. TLS is native already, and no stage in Java stands out, so none was cut.

@@ -1,0 +1,35 @@
+# Finishing a viewer before starting the next
+
+## The problem
+
+The port started four handshakes in each turn, whatever was waiting. Each step of every viewer then queued behind thousands of half-opened sockets, and so did the requests of those who stayed.
+
+## Options
+
+| When to start a socket | Verdict |
+|---|---|
+| Once the last poll left no socket unread | Chosen. The stayers' slowest round trip fell from 0.6–0.9 s to 0.1–0.25 ([runs](cold-code.md#method)). The storm is no shorter |
+| While fewer than N are opening | Not built. Distant clients need a large N, and idle sockets could fill it |
+
+| How to send viewers elsewhere, and no publisher | Verdict |
+|---|---|
+| After the request | The handshake has been paid for |
+| By the addresses that have published | A new publisher, or one behind a proxy, would be refused |
+| By the first bytes | Chosen. Chromium's hello has a made-up first cipher, and offers only HTTP/1.1 for a WebSocket |
+
+Hellos of Chromium and Firefox were captured. Firefox's WebSocket looks like its `fetch`, and Safari was not tried. Those that cannot be told are never sent away, and the load generator's are among them. On a starved replica they still reach the page's own limit of 10 s, and dial again.
+
+Viewers are sent away only if they would wait over 5 s. A shorter limit would turn a storm on a whole region into one long back-off.
+
+## Cheaper deliveries
+
+11,000 TLS viewers with a heartbeat of 2 s got 13,100 deliveries a second, in the same rig.
+
+| | The port's cores |
+|---|---|
+| 0.5.0, with a round trip every 5 s | 0.480, 0.484, 0.509 |
+| This release, with the same | 0.480, 0.489, 0.511 |
+| Timed pings, and a round trip every 45 s | 0.383, 0.393, 0.424 |
+| And up to 16 writes sealed before any is sent | 0.377, 0.377, 0.408 |
+
+A page could have compared the ping's clock with the quickest that it had seen. That would call a page that is always 3 s behind prompt. So it ties the clock to a request, which errs only towards `lagging`.
