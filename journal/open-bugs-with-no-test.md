@@ -13,3 +13,5 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It still shows on saturated machines. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
 | A few 429s when the MTU falls or hosts stall | The audit, in some runs | [Both were tried in the simulator](bugs/slow-disks-elect-nobody.md), and neither showed |
 | A padded `close_notify` drops answers | [It follows from the fix](bugs/close-notify-drops-answers.md) | The tests' TLS client is the JDK's, which pads its alerts to 35 bytes |
+| Pages time out on a replica that is short of processor time | [A storm beside busy loops](finishing-a-viewer-first.md) | It takes a starved machine, and no fix is known |
+| A large event makes other viewers reconnect | [250 KB to 1,100 viewers at 100 Mbit/s](crowds.md#not-solved) | It takes root, to cap the network |
