@@ -68,6 +68,7 @@ public final class Replica {
   }
 
   private final ReplicaId self;
+  private final Topology topology;
   private final Region region;
   private final Supplier<Room> room;
   private final ListedLanes listed;
@@ -108,6 +109,7 @@ public final class Replica {
       LongSupplier wallMillis,
       long nowNanos) {
     this.self = self;
+    this.topology = topology;
     this.region = topology.regionOf(self);
     this.room = room;
     this.listed = new ListedLanes(topology, region, column, open);
@@ -374,6 +376,7 @@ public final class Replica {
 
   /** A home is as fresh as the stalest of its lanes that are kept here. */
   public Standing standing(Region home, long nowNanos) {
+    if (!topology.has(home)) return new Standing(OptionalLong.empty(), true);
     boolean cutOff =
         home.equals(region)
             ? publishing.isHomeSilent(home, nowNanos)
