@@ -44,7 +44,7 @@ With 8 and 4 lanes the machine did not keep up, so their cores are understated. 
 
 ## The default
 
-It stays at eight. Every smaller count makes `two-caps` half as slow again or worse, and p99 under faults ranks above processor time. One lane is clearly best when calm. It could become the default once a lane's live feed can be striped over two paths, and once it has carried the full feed on real machines.
+It stays at eight. Every smaller count makes `two-caps` slower, by about half or more, and p99 under faults ranks above processor time. One lane is clearly best when calm. It could become the default once a lane's live feed can be striped over two paths, and once it has carried the full feed on real machines.
 
 ## Wrong turns
 

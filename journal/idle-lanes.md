@@ -1,8 +1,10 @@
 # Idle lanes
 
+Rounds of heartbeats were built, in ROUNDS_SHA, and taken out again in the next commit. They save a tenth of an idle replica's cost, and some failures are then noticed later.
+
 ## The problem
 
-An idle lane got a no-op entry every 100 ms. Each cost every voter an fsync, and every keeper in every region a copy and an apply. Those entries did four jobs. They showed followers that the leader lived, bounded `lag_ms`, moved the lane's clock, and probed the disks.
+An idle lane gets a no-op entry every 100 ms. Each costs every voter an fsync, and every keeper in every region a copy and an apply. Those entries do four jobs. They show followers that the leader lives, bound `lag_ms`, move the lane's clock, and probe the disks.
 
 ## Options
 
@@ -10,8 +12,8 @@ An idle lane got a no-op entry every 100 ms. Each cost every voter an fsync, and
 |---|---|
 | A lease by the clock: followers promise not to vote, and the leader vouches for the present moment | One message a beat in place of two. But a follower now votes at once when its leader's link closes, and would have to wait out its promise. The vouched time is also the proof by which a region drops a lost history, so it must not rest on clocks. Not built |
 | Rounds, with each result sent in the next round | As few messages, but every lag grows by 100 ms. Not built |
-| **Rounds, with each result sent at once** | Chosen. It is Raft's read index, and the messages are those of a no-op entry |
-| No entries at all while idle | Expiry, erasure, keys and seals all go by the lane's clock, and only a write finds a disk that hangs. One entry in 500 ms keeps them all, and stays within the noise that the relay allows between two copies' clocks |
+| **Rounds, with each result sent at once** | Built. It is Raft's read index, and the messages are those of a no-op entry |
+| No entries at all while idle | Expiry, erasure, keys and seals all go by the lane's clock, and only a write finds a disk that hangs. One entry in 500 ms was kept, which is within the noise that the relay allows between two copies' clocks |
 
 ## What it gains by itself
 
@@ -40,6 +42,26 @@ The relay had passed freshness on with each entry. With fewer entries it waited 
 
 - A leader finds a dead forwarder by its followers' late acknowledgements. So it now times rounds too.
 - Elections are more patient where commits are slow, and replicas measure that by the vouched time. Quick rounds would hide slow disks, so a lane rests only after a quick commit.
+
+## Why it was taken out
+
+Its own scenarios passed, but for one that was never run, nor were its five mutants. These others failed:
+
+| Scenario | What it showed |
+|---|---|
+| `PartialReachTest#aLeaderWhoseFollowersCannotWrite…` | Rounds go on while the disks hang, until the next entry. The 503 that is promised from 2 s on came 334 ms late |
+| `SlowHostTest#itHasNoDutyFromFiveSecondsOn…` | A starved host still had three duties after 5 s, and had none with rounds turned off. Hosts are timed by the entries that they apply |
+| `PullerTest#aRollingRestartSendsNoSecondCopy`, `HandoffTest#anOrderThatCrosses…` | The first took 3.6 s, against a limit of 3. Not traced. The suspect is a fence, which waits for an entry that has yet to be written |
+| `CrowdedDiskTest#aFullHomeFreesItself…` | Its set-up needs no-op entries to fill a disk in a given time |
+
+## For a next attempt
+
+1. Keep apart two times that are now one: when the leader last led, which bounds lag, and when the home last stored something, which decides the 503.
+2. Time a host's workers with a probe of their own.
+3. Let a fence lie at the end of an idle lane.
+4. Send one round for all the lanes that a replica leads, since messages are the larger price.
+
+The relay's part should stand alone, and may take tens of milliseconds off every lag. It was not measured without rounds.
 
 ## Not built
 
