@@ -116,8 +116,9 @@ final class ValueWatch extends Subscription {
   /** False if the outlet has no room for it. */
   private boolean trySend(Frame.Latest latest) {
     if (!isAnswered()) {
-      var head = session.topics().head(feed.topic).orElseGet(this::feedHead);
-      answer(new Frame.Watching(feed.topic, head));
+      var topics = session.topics();
+      var head = topics.fetch(feed.topic, () -> {}) ? topics.head(feed.topic).orElse(null) : null;
+      answer(new Frame.Watching(feed.topic, head == null ? feedHead() : head));
     }
     Cursor at = latest.at();
     if (isResting || !at.epoch().equals(feed.epoch()) || !lacks(at.seq())) return true;

@@ -27,6 +27,18 @@ final class WatchTest {
   }
 
   @Test
+  void aHeadThatGoesToDiskWhileTheValueIsReadIsNotWaitedFor() {
+    scene.topics.publish(TOPIC, 5);
+    scene.topics.holdReads();
+    var watcher = watch(new Start.Latest(), WatchPace.AT_ONCE);
+    assertEquals(List.of(), watcher.take());
+
+    scene.topics.releaseReads();
+    scene.topics.headsAreIdle = true;
+    assertEquals(List.of("watching 5", "value 5", "LIVE"), watcher.take());
+  }
+
+  @Test
   void aWatcherIsToldWhyThereIsNoValue() {
     assertEquals(List.of("watching 0", "none UNUSED 0", "LIVE"), watchOnce());
     scene.topics.publish(TOPIC, 2);
