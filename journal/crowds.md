@@ -12,6 +12,8 @@ A rolling restart behind HAProxy left three replicas with 345, 255 and 0 viewers
 
 The first version gave up as soon as its count stood still. In a model it ended at 220, 300 and 80, since the second replica was receiving the first one's viewers. It now tries four times.
 
+A client with a list of addresses always went on to the next. So one replica's surplus only moved to its neighbour in the list. After a connection that has lasted, a client now picks any other.
+
 ## After a reset
 
 One reset sent every page to the backend within half a second.

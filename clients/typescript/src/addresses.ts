@@ -31,6 +31,12 @@ export class Addresses {
     return this.#urls[this.#index] as string;
   }
 
+  /** Moves to any other, so that viewers who are sent away do not all go to the same one. */
+  scatter(): void {
+    const step = 1 + Math.floor(Math.random() * (this.#urls.length - 1));
+    this.#index = (this.#index + step) % this.#urls.length;
+  }
+
   /** Moves on, unless an earlier failure of the same replica already has. */
   failed(url: string): void {
     if (url === this.current) this.#index = (this.#index + 1) % this.#urls.length;
