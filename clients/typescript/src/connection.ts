@@ -129,16 +129,16 @@ export class Connection {
     if (this.#isOpen) this.#socket?.send(JSON.stringify(request));
   }
 
-  /** Gives up on this replica, and tries the next after a random wait. */
+  /** Gives up on this replica, and tries another after a random wait. */
   drop(error?: LanternError): void {
     if (this.#state === 'closed') return;
     // A full replica accepts a socket only to close it, so connecting alone is not a success.
     if (this.#state === 'connected' && steadyMs() - this.#connectedAtMs >= STABLE_MS) {
       this.#failures = 0;
       this.#explained.clear();
-    }
+      this.#addresses.scatter();
+    } else this.#addresses.failed(this.#addresses.current);
     this.#abandonSocket();
-    this.#addresses.failed(this.#addresses.current);
     this.#openLater();
     this.#enter('connecting');
     if (error) this.#listener.error(error);
