@@ -145,7 +145,7 @@ public record Config(
   public String id() {
     var settings =
         List.of(
-            cluster,
+            Optional.of(cluster), // As in 0.5.0, so that one file has one id during an upgrade.
             retention,
             maxHold,
             drain,
