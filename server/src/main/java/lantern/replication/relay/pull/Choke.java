@@ -1,5 +1,7 @@
 package lantern.replication.relay.pull;
 
+import lantern.replication.relay.state.Peer;
+import lantern.replication.relay.message.LaneStatus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -85,12 +87,23 @@ final class Choke {
       round.neighbourClear++;
       if (queuesAlone(parent, other)) round.queuedAlone++;
     }
-    if (nowNanos - round.start.atNanos() < ROUND_NANOS) return;
+    long tookNanos = nowNanos - round.start.atNanos();
+    if (tookNanos < (isInherited(round) ? ROUND_NANOS * 2 / 3 : ROUND_NANOS)) return;
 
     boolean fallsBehind =
         backlogMillis > Math.max(MIN_BACKLOG_MILLIS, round.backlogMillis - SHRINKING_MILLIS);
     if (fallsBehind) blame(round, nowNanos);
     round = null;
+  }
+
+  /** A neighbour has given the lane up with this backlog, so the plan has had its time already. */
+  private boolean isInherited(Round round) {
+    return round.backlogMillis > MIN_BACKLOG_MILLIS
+        && context.neighbourhood().heard().stream()
+            .anyMatch(
+                it ->
+                    it.in(localLane.id()) instanceof Peer peer
+                        && peer.status().fitness() == LaneStatus.Fitness.UNFED);
   }
 
   private void blame(Round round, long nowNanos) {
