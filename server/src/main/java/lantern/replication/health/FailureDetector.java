@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Link;
 import lantern.base.peer.Mesh;
@@ -47,14 +48,17 @@ final class FailureDetector implements Mesh.Liveness {
   }
 
   private final LongUnaryOperator graceNanos;
+  private final ToLongFunction<ReplicaId> queuedNanos;
   private final Map<ReplicaId, Watch> watches = new LinkedHashMap<>();
   private long alertUntilNanos = Long.MIN_VALUE;
   private long alertsHeard;
 
   /**
    * @param graceNanos given the time, how much longer than usual a silence must be to count
+   * @param queuedNanos how long a neighbour's bytes queue. All its connections share that wait
    */
-  FailureDetector(LongUnaryOperator graceNanos) {
+  FailureDetector(LongUnaryOperator graceNanos, ToLongFunction<ReplicaId> queuedNanos) {
+    this.queuedNanos = queuedNanos;
     this.graceNanos = graceNanos;
   }
 
@@ -122,7 +126,8 @@ final class FailureDetector implements Mesh.Liveness {
   @Override
   public boolean isDead(Link link, long nowNanos) {
     return link.silenceNanos(nowNanos) > DEAD_NANOS
-        && silenceNanos(link, nowNanos) > DEAD_NANOS + graceNanos.applyAsLong(nowNanos);
+        && silenceNanos(link, nowNanos)
+            > DEAD_NANOS + graceNanos.applyAsLong(nowNanos) + queuedNanos.applyAsLong(link.peer());
   }
 
   @Override

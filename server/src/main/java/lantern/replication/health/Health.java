@@ -27,8 +27,8 @@ import lantern.replication.health.HealthBeat.State;
 
 /**
  * The one view of this replica's health and its neighbours', for consensus, publishing and the
- * relay. Any bytes on either link to a neighbour show that it lives, so a heartbeat is sent only
- * when there is nothing else to send, or this replica's health has changed.
+ * relay. Any bytes on any link to a neighbour show that it lives, so a heartbeat is sent only when
+ * there is nothing else to send, or this replica's health has changed.
  */
 public final class Health implements Endpoint {
   private static final System.Logger LOG = System.getLogger(Health.class.getName());
@@ -93,7 +93,7 @@ public final class Health implements Endpoint {
     this.self = self;
     var ids = topology.neighbours(self);
     neighbours = new Neighbours(self, ids);
-    detector = new FailureDetector(this::graceNanos);
+    detector = new FailureDetector(this::graceNanos, this::queuedNanos);
     layout = topology.layout();
     control = new Mesh(self, ids, network, Service.CONTROL, detector, nowNanos);
     heartbeats = control.openChannel();
@@ -421,11 +421,19 @@ public final class Health implements Endpoint {
     return leastOfLinks(id, link -> detector.silenceNanos(link, nowNanos));
   }
 
+  private long queuedNanos(ReplicaId id) {
+    return heartbeats.link(id) instanceof Link link
+        ? Math.min(link.behindNanos(), MAX_QUEUED_NANOS)
+        : 0;
+  }
+
   private long leastOfLinks(ReplicaId id, ToLongFunction<Link> figure) {
     var link = heartbeats.link(id);
-    var other = copies.link(id);
     if (link == null) return Long.MAX_VALUE;
-    return Math.min(figure.applyAsLong(link), figure.applyAsLong(other == null ? link : other));
+    long least = figure.applyAsLong(link);
+    if (copies.link(id) instanceof Link it) least = Math.min(least, figure.applyAsLong(it));
+    if (forwards.link(id) instanceof Link it) least = Math.min(least, figure.applyAsLong(it));
+    return least;
   }
 
   private void writeHeartbeat(long nowNanos) {

@@ -1,13 +1,13 @@
 package lantern.replication.relay.pull;
 
-import lantern.replication.relay.state.Peer;
-import lantern.replication.relay.message.LaneStatus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import lantern.replication.health.PullCapacity;
+import lantern.replication.relay.message.LaneStatus;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.state.LocalLane;
+import lantern.replication.relay.state.Peer;
 import lantern.replication.relay.state.RelayContext;
 import org.jspecify.annotations.Nullable;
 
