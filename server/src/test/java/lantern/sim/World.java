@@ -300,11 +300,6 @@ public final class World implements AutoCloseable {
                         && (group.confirmed() || !group.voters().contains(machine.id)));
   }
 
-  /** What the host would tell a client. */
-  public long lagMillis(Host host, Region home) {
-    return (host.nowNanos() - host.running().standing(home).asOfNanos().orElseThrow()) / 1_000_000;
-  }
-
   boolean isFreshSince(Host host, long sinceNanos) {
     return topology.regions().stream()
         .map(host.running()::standing)

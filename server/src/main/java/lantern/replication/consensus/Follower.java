@@ -51,7 +51,6 @@ final class Follower implements Role {
   /** Our log is known to be the leader's through here. */
   private long matchedThrough;
 
-  private long round;
   private boolean inStep;
   private int others;
   private boolean mayStop;
@@ -105,7 +104,6 @@ final class Follower implements Role {
   /** Takes an append whose time is on the local clock. */
   void receive(Link link, Append append, long nowNanos) {
     if (!link.equals(leader)) acked = null;
-    round = link.equals(leader) ? Math.max(round, append.round()) : append.round();
     leader = link;
     heardAtNanos = nowNanos;
     unanswered = true;
@@ -264,11 +262,7 @@ final class Follower implements Role {
     if (leader == null) return;
     staggerNanos = -1;
     long synced = log.isHardStateSynced() ? Math.min(matchedThrough, log.syncedThrough()) : 0;
-    boolean news =
-        acked == null
-            || acked.inStep() != inStep
-            || acked.syncedThrough() != synced
-            || acked.round() != round;
+    boolean news = acked == null || acked.inStep() != inStep || acked.syncedThrough() != synced;
     boolean isAppendQueued =
         leader.silenceNanos(nowNanos) < ACK_EVERY_NANOS
             && nowNanos - heardAtNanos > 2 * ACK_EVERY_NANOS;
@@ -288,8 +282,7 @@ final class Follower implements Role {
             synced,
             group.lane.isStuck() ? Room.FULL : host.room.get(),
             host.willingToLead && group.hasMetAll(),
-            host.lanesSent,
-            round);
+            host.lanesSent);
     ackedAtNanos = nowNanos;
     unanswered = false;
     group.send(leader.peer(), acked, nowNanos);

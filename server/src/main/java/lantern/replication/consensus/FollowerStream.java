@@ -37,8 +37,6 @@ final class FollowerStream {
   private @Nullable Link link;
   private long nextPosition;
   private long toldCommitted;
-  private long round;
-  private long toldRound;
   private long sendAtNanos;
 
   /** After a refusal only empty appends are sent, until one fits. */
@@ -47,7 +45,7 @@ final class FollowerStream {
   /** It is behind and getting no further, perhaps because it holds another history. */
   private boolean isStuck;
 
-  private Ack ack = new Ack(0, Incarnation.UNKNOWN, false, 1, 0, Room.PLENTY, false, 0, 0);
+  private Ack ack = new Ack(0, Incarnation.UNKNOWN, false, 1, 0, Room.PLENTY, false, 0);
   private long heardAtNanos;
   private long fitSinceNanos;
   private int others;
@@ -89,17 +87,7 @@ final class FollowerStream {
       awaitedThrough = log.last().position();
       awaitedSinceNanos = nowNanos;
     }
-    pace.note(nextPosition - 1, toldRound, ack, nowNanos);
-  }
-
-  /** Has the follower answer a round of {@link Heartbeats}. */
-  void ask(long round, long nowNanos) {
-    this.round = round;
-    sendAtOnce(nowNanos);
-  }
-
-  void sendAtOnce(long nowNanos) {
-    sendAtNanos = nowNanos;
+    pace.note(nextPosition - 1, ack.syncedThrough(), nowNanos);
   }
 
   /** See {@link Append}. */
@@ -177,10 +165,10 @@ final class FollowerStream {
     send(asOfNanos, tellCommit, riders, nowNanos);
   }
 
-  /** Only entries and rounds are acknowledged, so a notice goes the way that those went. */
+  /** Only entries are acknowledged, so a notice of commit goes the way that its entry went. */
   private boolean needsTheSameAs(FollowerStream forwarder) {
     return flowing
-        && (isForwarded || nextPosition <= log.last().position() || toldRound < round)
+        && (isForwarded || nextPosition <= log.last().position())
         && forwarder.flowing
         && nextPosition == forwarder.nextPosition
         && others == forwarder.others
@@ -191,8 +179,7 @@ final class FollowerStream {
     if (flowing) nextPosition += append.entries().size();
     toldCommitted = append.committedThrough();
     sendAtNanos = nowNanos + HEARTBEAT_NANOS;
-    toldRound = append.round();
-    pace.note(nextPosition - 1, toldRound, ack, nowNanos);
+    pace.note(nextPosition - 1, ack.syncedThrough(), nowNanos);
   }
 
   private void send(
@@ -220,8 +207,7 @@ final class FollowerStream {
             inMemory.isEmpty(),
             others,
             log.last().position(),
-            mayStop,
-            round);
+            mayStop);
     noteSent(append, nowNanos);
     for (var rider : riders) {
       rider.noteSent(append, nowNanos);

@@ -445,6 +445,6 @@ final class Group {
 
   /** Tells a leader of an earlier term that it is over. */
   private Ack refusal() {
-    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false, 0, 0);
+    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false, 0);
   }
 }

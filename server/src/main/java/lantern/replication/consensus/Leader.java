@@ -7,6 +7,7 @@ import static lantern.base.cluster.Invariants.check;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import lantern.base.cluster.FeatureLevel;
@@ -28,6 +29,7 @@ import lantern.replication.consensus.RaftMessage.Ack;
  */
 final class Leader implements Role, Appender {
   private static final System.Logger LOG = System.getLogger(Leader.class.getName());
+  private static final long NO_OP_NANOS = MILLISECONDS.toNanos(100);
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(20);
   private static final long FIRST_REVIEW_NANOS = MILLISECONDS.toNanos(800);
 
@@ -43,7 +45,6 @@ final class Leader implements Role, Appender {
   private final Membership membership;
   private final LeadershipTransfer handover;
   private final Disputes disputes;
-  private final Heartbeats heartbeats;
   private final long electedAtNanos;
 
   /** The local time at which the lane's clock read 0. */
@@ -51,6 +52,8 @@ final class Leader implements Role, Appender {
 
   private Entry written;
   private long writtenAtNanos;
+  private long committedAtNanos;
+  private OptionalLong asOfNanos = OptionalLong.empty();
   private long reviewAtNanos;
   private Room room = Room.PLENTY;
   private boolean isSpare;
@@ -67,7 +70,7 @@ final class Leader implements Role, Appender {
     this.handover = new LeadershipTransfer(group, streams, nowNanos);
     this.disputes = new Disputes(group.lane);
     this.electedAtNanos = nowNanos;
-    this.heartbeats = new Heartbeats(nowNanos);
+    this.committedAtNanos = nowNanos;
     this.reviewAtNanos = nowNanos;
     this.written = log.last();
     this.clockZeroNanos = group.grewAtNanos() - MILLISECONDS.toNanos(written.clockMillis());
@@ -155,8 +158,8 @@ final class Leader implements Role, Appender {
   @Override
   public void speak(long nowNanos) {
     if (!ownsLog()) return;
-    if (mayWrite()) beat(nowNanos);
-    fanout.speak(heartbeats.asOfNanos(), !batchWaits, nowNanos);
+    if (mayWrite() && nowNanos >= noOpAtNanos()) noOp(written.epoch(), nowNanos);
+    fanout.speak(asOfNanos, !batchWaits, nowNanos);
     if (isCommitted()) handover.speak(nowNanos);
   }
 
@@ -168,17 +171,6 @@ final class Leader implements Role, Appender {
       streams.computeIfAbsent(id, _ -> new FollowerStream(group, id, nowNanos));
     }
     fanout = new Fanout(group, streams.values());
-  }
-
-  private void beat(long nowNanos) {
-    var due = heartbeats.due(batchWaits, nowNanos);
-    if (due == Heartbeats.Due.ROUND && mayRest(nowNanos)) {
-      heartbeats.beginRound(nowNanos);
-      streams.values().forEach(stream -> stream.ask(heartbeats.round(), nowNanos));
-      commit(nowNanos); // A sole voter is its own majority.
-    } else if (due != Heartbeats.Due.NOTHING) {
-      noOp(written.epoch(), nowNanos);
-    }
   }
 
   private Optional<Configuration> withNewAbsences(long nowNanos) {
@@ -217,21 +209,13 @@ final class Leader implements Role, Appender {
         && group.configuration().holdsForMajority(id -> syncedThrough(id) >= written.position())
         && group.changingFrom().map(before -> before.holdsForMajority(this::hasAll)).orElse(true)) {
       group.lane.commit(written.position());
-      heartbeats.noteCommit(writtenAtNanos, nowNanos);
+      committedAtNanos = nowNanos;
       fanout.noteCommit(nowNanos - writtenAtNanos);
     }
-    if (!isCommitted()) return;
-    if (heartbeats.isRoundOpen() && group.configuration().holdsForMajority(this::hasAnswered)) {
-      heartbeats.endRound(nowNanos);
-      streams.values().forEach(stream -> stream.sendAtOnce(nowNanos));
+    if (isCommitted()) {
+      asOfNanos = OptionalLong.of(writtenAtNanos);
+      group.lane.vouch(written.position(), writtenAtNanos);
     }
-    heartbeats.asOfNanos().ifPresent(asOf -> group.lane.vouch(written.position(), asOf));
-  }
-
-  private boolean hasAnswered(ReplicaId id) {
-    var stream = streams.get(id);
-    return syncedThrough(id) == written.position()
-        && (stream == null || stream.ack().round() == heartbeats.round());
   }
 
   /**
@@ -259,7 +243,7 @@ final class Leader implements Role, Appender {
     reviewAtNanos = nowNanos + REVIEW_NANOS;
     var configuration = group.configuration();
     // After a recovery the others may have much to copy, and each election would interrupt that.
-    boolean isNew = heartbeats.asOfNanos().isEmpty();
+    boolean isNew = asOfNanos.isEmpty();
     boolean heard =
         configuration.holdsForMajority(
             id ->
@@ -269,7 +253,7 @@ final class Leader implements Role, Appender {
       group.stepDown(nowNanos);
       return;
     }
-    if (nowNanos - heartbeats.committedAtNanos() > STALLED_NANOS) {
+    if (nowNanos - committedAtNanos > STALLED_NANOS) {
       group.lane.noteOverdueExpiry(host.retention.expiredByClock(log, clockMillis(nowNanos)));
     }
     room = membership.room(nowNanos);
@@ -366,11 +350,12 @@ final class Leader implements Role, Appender {
     return isCommitted() && !handover.isUnderWay() && log.canAppend();
   }
 
-  /** A disk that falls behind is given an entry on every beat, so that its trouble shows. */
-  private boolean mayRest(long nowNanos) {
-    return host.levels.allows(FeatureLevel.RELEASE_0_6)
-        && hasAll(host.self)
-        && streams.entrySet().stream()
-            .allMatch(it -> hasAll(it.getKey()) || !it.getValue().isHeard(nowNanos));
+  /**
+   * On a common beat, so that one replica's lanes share packets and fsyncs. The wait counts from
+   * the last commit, or slow commits would leave no room for a batch between two no-op entries.
+   */
+  private long noOpAtNanos() {
+    long waitNanos = batchWaits ? 3 * NO_OP_NANOS : NO_OP_NANOS / 2;
+    return Math.ceilDiv(committedAtNanos + waitNanos, NO_OP_NANOS) * NO_OP_NANOS;
   }
 }

@@ -2,10 +2,9 @@ package lantern.replication.consensus;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 
-/** How promptly one follower acknowledges. One entry or round is timed at a time. */
+/** How promptly one follower acknowledges. One entry that it has been sent is timed at a time. */
 final class Pace {
   private long timedPosition;
-  private long timedRound;
   private long timedSinceNanos;
   private boolean isOwed;
   private boolean isSlow;
@@ -17,17 +16,12 @@ final class Pace {
     this.lateAtNanos = slowAtNanos;
   }
 
-  /** Call it whenever any of these may have changed. */
-  void note(long sentThrough, long sentRound, RaftMessage.Ack ack, long nowNanos) {
-    if (isOwed && lacksTimed(ack)) return;
+  /** Call it whenever either position may have changed. */
+  void note(long sentThrough, long syncedThrough, long nowNanos) {
+    if (isOwed && syncedThrough < timedPosition) return;
     timedPosition = sentThrough;
     timedSinceNanos = nowNanos;
-    timedRound = sentRound;
-    isOwed = lacksTimed(ack);
-  }
-
-  private boolean lacksTimed(RaftMessage.Ack ack) {
-    return ack.syncedThrough() < timedPosition || ack.round() < timedRound;
+    isOwed = syncedThrough < sentThrough;
   }
 
   void judge(long slowNanos, long lateNanos, long nowNanos) {

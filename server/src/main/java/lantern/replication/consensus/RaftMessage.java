@@ -17,13 +17,12 @@ sealed interface RaftMessage {
   /**
    * From the leader: entries, or none as a sign of life.
    *
-   * @param asOfNanos on the leader's clock, when it last proved that it leads. Empty until an entry
-   *     of its own has committed.
+   * @param asOfNanos on the leader's clock, when it wrote its newest committed entry. Empty until
+   *     one of its own has committed.
    * @param catchUp what the follower lacks has left the leader's memory, so it must ask a neighbour
    * @param others how many working voters the lane has besides this follower
    * @param lastPosition where the leader's log ends
    * @param mayStop stopping this follower would stop nothing that works now
-   * @param round the latest of its {@link Heartbeats}, or 0
    */
   record Append(
       long term,
@@ -35,8 +34,7 @@ sealed interface RaftMessage {
       boolean catchUp,
       int others,
       long lastPosition,
-      boolean mayStop,
-      long round)
+      boolean mayStop)
       implements RaftMessage {
 
     /** The same, with its time on another clock. */
@@ -52,15 +50,14 @@ sealed interface RaftMessage {
           catchUp,
           others,
           lastPosition,
-          mayStop,
-          round);
+          mayStop);
     }
 
     private void write(WireWriter out) {
       out.number(term).number(previousPosition).int64(previousChain);
       out.packed(entries, out::entry).number(committedThrough).flag(asOfNanos.isPresent());
       asOfNanos.ifPresent(out::int64);
-      out.flag(catchUp).number(others).number(lastPosition).flag(mayStop).number(round);
+      out.flag(catchUp).number(others).number(lastPosition).flag(mayStop);
     }
 
     private static Append read(WireReader in) {
@@ -74,8 +71,7 @@ sealed interface RaftMessage {
           in.flag(),
           in.below(Integer.MAX_VALUE),
           in.count(),
-          in.flag(),
-          in.hasMore() ? in.count() : 0);
+          in.flag());
     }
   }
 
@@ -92,7 +88,6 @@ sealed interface RaftMessage {
    *     nextPosition}.
    * @param syncedThrough it has this leader's entries on disk through here
    * @param lanesSent how many it leads or passes on. 0.5.0 leaves it out of a refusal.
-   * @param round the latest that it has heard from this leader
    */
   record Ack(
       long term,
@@ -102,8 +97,7 @@ sealed interface RaftMessage {
       long syncedThrough,
       Room room,
       boolean willingToLead,
-      int lanesSent,
-      long round)
+      int lanesSent)
       implements RaftMessage {}
 
   /**
@@ -160,7 +154,7 @@ sealed interface RaftMessage {
         m.incarnation.write(out.number(1).number(m.term));
         out.flag(m.inStep).number(m.nextPosition).number(m.syncedThrough);
         out.choice(m.room).flag(m.willingToLead);
-        out.number(m.lanesSent).number(m.round);
+        out.number(m.lanesSent);
       }
       case RequestVote m -> {
         out.number(2).number(m.term).flag(m.preVote).int64(m.round);
@@ -197,8 +191,7 @@ sealed interface RaftMessage {
               in.count(),
               in.choice(Room.values()),
               in.flag(),
-              in.hasMore() ? in.below(Integer.MAX_VALUE) : 0,
-              in.hasMore() ? in.count() : 0);
+              in.hasMore() ? in.below(Integer.MAX_VALUE) : 0);
       case 2 ->
           new RequestVote(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
       case 3 -> new RequestVoteReply(in.count(), in.int64(), Incarnation.read(in), in.flag());

@@ -74,7 +74,6 @@ final class LaneRelay implements Children.Host {
   private @Nullable Region parentRegion;
   private long pulledThrough;
   private long passedOnThrough;
-  private long passedOnAsOfNanos;
   private long dueNanos = Long.MAX_VALUE;
 
   LaneRelay(RelayContext context, Lane lane, RelayCounters tally, long nowNanos) {
@@ -274,10 +273,10 @@ final class LaneRelay implements Children.Host {
   void turn(long nowNanos) {
     if (localLane.isHome()) localLane.followConsensus();
     else dueNanos = intake.turn(nowNanos);
-    long asOfNanos = localLane.timeline().newestAsOfNanos();
-    if (hasGrown() || asOfNanos != passedOnAsOfNanos) children.stir(nowNanos);
-    if (hasGrown()) candidacy.noteStored();
-    passedOnAsOfNanos = asOfNanos;
+    if (hasGrown()) {
+      children.stir(nowNanos);
+      candidacy.noteStored();
+    }
     passedOnThrough = localLane.position();
   }
 

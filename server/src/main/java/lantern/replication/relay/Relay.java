@@ -174,8 +174,7 @@ public final class Relay implements Endpoint, Wan.Listener {
   public long turn(long nowNanos) {
     if (nowNanos >= tickAtNanos || context.neighbourhood().hasNews()) tick(nowNanos);
     for (var lane : lanes) lane.repair().turn(nowNanos);
-    for (var lane : homeLanes)
-      if (lane.hasGrown() || lane.localLane().isBehindConsensus()) stirred.add(lane);
+    for (var lane : homeLanes) if (lane.hasGrown()) stirred.add(lane);
     if (nowNanos >= lanesDueNanos) {
       lanesDueNanos = Long.MAX_VALUE;
       for (var lane : lanes) {

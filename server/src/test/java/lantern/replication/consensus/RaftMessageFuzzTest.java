@@ -20,13 +20,12 @@ class RaftMessageFuzzTest {
         Entry.NONE.next(
             Entry.Kind.BATCH, new Entry.Stamp(new Epoch(5), 1, 2, 0, 0, 0), 1, new byte[9]);
     var append =
-        new RaftMessage.Append(
-            1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2, 1, true, 6);
+        new RaftMessage.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2, 1, true);
     return Stream.<RaftMessage>of(
             append,
             new RaftMessage.Forward(List.of(new ReplicaId("b"), new ReplicaId("c")), append),
             new RaftMessage.Forwarded(new ReplicaId("a"), append),
-            new RaftMessage.Ack(1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true, 2, 6),
+            new RaftMessage.Ack(1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true, 2),
             new RaftMessage.Committed(2, entry.logId()),
             new RaftMessage.RequestVote(2, true, -9, 1, 300, 2),
             new RaftMessage.RequestVoteReply(2, -9, new Incarnation(2, 0), true),

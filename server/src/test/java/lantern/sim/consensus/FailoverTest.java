@@ -212,8 +212,7 @@ public class FailoverTest {
     var behind = voter.snapshot();
     long behindThrough = voter.logs.get(lane).last().position();
     voter.syncNanos = ofSeconds(10).toNanos();
-    world.runUntil(
-        "an entry is written", () -> learner.logs.get(lane).syncedThrough() > behindThrough);
+    world.runFor(ofMillis(200));
     voter.restoreBlocks(behind).syncNanos = learner.syncNanos;
     assertTrue(learner.logs.get(lane).last().position() > behindThrough);
     assertEquals(List.of(voter), world.settle().runFor(ofSeconds(1)).leaders(lane));

@@ -60,7 +60,6 @@ final class CopySender {
   private long creditThroughBytes;
   private int frameBytes;
   private long heartbeatAtNanos;
-  private long toldAsOfNanos;
 
   CopySender(
       Link link,
@@ -125,16 +124,8 @@ final class CopySender {
     boolean moved = false;
     while (hasWork() && !hasStartedRegion() && step(nowNanos)) moved = true;
     if (hasStartedRegion()) end(nowNanos);
-    if (isAccepted() && (nowNanos >= heartbeatAtNanos || isFresher(nowNanos)))
-      send(List.of(), nowNanos);
+    if (isAccepted() && nowNanos >= heartbeatAtNanos) send(List.of(), nowNanos);
     return moved;
-  }
-
-  /** A busy lane's next entry will bring the news. */
-  private boolean isFresher(long nowNanos) {
-    return nowNanos - (heartbeatAtNanos - HEARTBEAT_NANOS) >= RelayTiming.TICK_NANOS
-        && sent.position() == localLane.position()
-        && localLane.timeline().newestAsOfNanos() != toldAsOfNanos;
   }
 
   private boolean hasStartedRegion() {
@@ -253,7 +244,6 @@ final class CopySender {
     long unfedNanos = localLane.unfedNanos(nowNanos);
     var message = new RelayMessage.Entries(localLane.id(), entries, vouched, unfedNanos);
     link.send(encoder.encode(message), nowNanos);
-    toldAsOfNanos = timeline.newestAsOfNanos();
     heartbeatAtNanos = nowNanos + HEARTBEAT_NANOS;
   }
 

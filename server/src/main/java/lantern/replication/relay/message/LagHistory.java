@@ -37,11 +37,6 @@ public final class LagHistory {
     return points.isEmpty() ? null : points.getLast();
   }
 
-  /** It moves with no entry, too, while the lane is idle. */
-  public long newestAsOfNanos() {
-    return points.isEmpty() ? Long.MIN_VALUE : points.getLast().asOfNanos;
-  }
-
   /** The best that can be said to a reader who has the lane through this position. */
   public @Nullable Point through(long position) {
     for (int i = points.size() - 1; i >= 0; i--) {

@@ -14,8 +14,7 @@ public final class RelayTiming {
   public static final long FAST_NANOS = MILLISECONDS.toNanos(25);
 
   /**
-   * Progress of an idle lane, which is just over the time between its leader's heartbeats; and
-   * retries.
+   * Progress of an idle lane, which is just over the time between its no-op entries; and retries.
    */
   public static final long SLOW_NANOS = MILLISECONDS.toNanos(120);
 

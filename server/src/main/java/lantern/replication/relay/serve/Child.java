@@ -45,7 +45,6 @@ final class Child implements LinkScheduler.Sender {
   private long requestedAtNanos;
   private long toldAtNanos;
   private long toldNext;
-  private long toldAsOfNanos;
   private long beatAtNanos;
   private long demand;
   private boolean wantsHeads;
@@ -214,16 +213,13 @@ final class Child implements LinkScheduler.Sender {
     }
     long beatNanos = beatNanos();
     boolean hasMoved = outflow.next() != toldNext;
-    long asOfNanos = localLane.timeline().newestAsOfNanos();
-    boolean isFresher = !rate.isBusy() && asOfNanos != toldAsOfNanos;
     // Going early with a piece saves a datagram of its own. Any lane's datagram serves as a beat.
-    boolean mayRide = (hasMoved || isFresher) && nowNanos - toldAtNanos >= beatNanos / 2;
+    boolean mayRide = hasMoved && nowNanos - toldAtNanos >= beatNanos / 2;
     if (mayRide || nowNanos >= beatAtNanos || link.idleNanos(nowNanos) >= promisedBeatNanos) {
       codec.send(link, outflow.progress(beatNanos, shedding, nowNanos), nowNanos);
       promisedBeatNanos = beatNanos;
       toldAtNanos = nowNanos;
       toldNext = outflow.next();
-      toldAsOfNanos = asOfNanos;
       beatAtNanos = nowNanos + Math.max(beatNanos, RelayTiming.SLOW_NANOS);
     } else if (hasMoved) {
       beatAtNanos = Math.min(beatAtNanos, toldAtNanos + beatNanos);

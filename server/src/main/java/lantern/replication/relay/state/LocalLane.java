@@ -156,11 +156,6 @@ public final class LocalLane {
     return newest != null && newest.asOfNanos() > nanos;
   }
 
-  /** Whether {@link #followConsensus} would find the lane fresher, as it may with no new entry. */
-  public boolean isBehindConsensus() {
-    return lane.asOfNanos().orElse(Long.MIN_VALUE) > timeline.newestAsOfNanos();
-  }
-
   /** In the home it is consensus that vouches for a lane. */
   public void followConsensus() {
     var asOf = lane.asOfNanos();
