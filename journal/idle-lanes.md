@@ -1,6 +1,6 @@
 # Idle lanes
 
-Rounds of heartbeats were built, in ROUNDS_SHA, and taken out again in the next commit. They save a tenth of an idle replica's cost, and some failures are then noticed later.
+Rounds of heartbeats were built, in the commit "Keep an idle lane fresh with rounds of heartbeats", and taken out again in the next commit. They save a tenth of an idle replica's cost, and some failures are then noticed later.
 
 ## The problem
 
