@@ -30,7 +30,8 @@ async function readAndWrite(address: string, token: string): Promise<number[]> {
   const headers = { authorization: `Bearer ${token}` };
   const read = await fetch(`${address}/v1/history?topic=${TOPIC}`, { headers });
   const written = await post(`${address}/v1/publish`, token, { topic: 'lisbon/acme/x', data: 1 });
-  return [read.status, written.status];
+  const value = await fetch(`${address}/v1/value?topic=${TOPIC}`, { headers });
+  return [read.status, written.status, value.status];
 }
 
 before(async () => {
@@ -74,13 +75,13 @@ test('one call ends a user or a token on every process, and no restart or rebuil
     for (const token of [ana, stolen]) {
       await until('the token is known to be revoked', async () => {
         const statuses = await readAndWrite(client, token);
-        match(statuses.join(), /^(401|503),(401|503)$/);
+        match(statuses.join(), /^(401|503),(401|503),(401|503)$/);
         return !statuses.includes(503);
       });
     }
     await until(
       'others are served',
-      async () => `${await readAndWrite(client, other)}` === '200,200',
+      async () => `${await readAndWrite(client, other)}` === '200,200,200',
     );
   }
   const again = [...open(ana), ...open(stolen)];
@@ -111,7 +112,7 @@ test('a call that is wrong says why, and revokes nothing', async () => {
   equal((await revoke({ sub: 'bo' }, bo)).status, 403);
   const hidden = { topic: 'lisbon/_lantern/revoked', data: 1 };
   equal((await post(`${address}/v1/publish`, bo, hidden)).error, 'bad_topic');
-  deepEqual(await readAndWrite(address, bo), [200, 200]);
+  deepEqual(await readAndWrite(address, bo), [200, 200, 200]);
 
   const dismissed = tokenOf(cluster, { revoke: true }, { sub: 'admin' });
   equal((await revoke({ sub: 'admin' })).status, 200);

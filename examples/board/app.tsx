@@ -1,5 +1,5 @@
 import type { Lantern } from 'lantern-client';
-import { useBoard, useLantern, useStatus } from 'lantern-client/react';
+import { useBoard, useLantern, usePresence, useStatus } from 'lantern-client/react';
 import { StrictMode, useState } from 'react';
 import { createRoot } from 'react-dom/client';
 
@@ -20,6 +20,9 @@ const useCards = (lantern?: Lantern) =>
 function Board({ lantern }: Props) {
   const { board = {}, lagMs, resets } = useCards(lantern);
   const [failed, setFailed] = useState(false);
+  const [pointed, point] = useState<string | null>(null);
+  const { count, members, id } = usePresence(lantern, SETTINGS.topic, pointed);
+  const isEyed = (card: string) => members.some((tab) => tab.id !== id && tab.state === card);
   const move = async (card: string, column = 'todo') => {
     const query = new URLSearchParams({ card, column });
     const response = await fetch(`/move?${query}`, { method: 'POST' }).catch(() => undefined);
@@ -33,12 +36,20 @@ function Board({ lantern }: Props) {
           {Object.keys(board)
             .filter((card) => board[card] === column)
             .map((card) => (
-              <button type="button" key={card} onClick={() => move(card, COLUMNS[index + 1])}>
+              <button
+                type="button"
+                key={card}
+                onClick={() => move(card, COLUMNS[index + 1])}
+                onPointerEnter={() => point(card)}
+                onPointerLeave={() => point(null)}
+                style={{ outline: isEyed(card) ? '2px solid orange' : undefined }}
+              >
                 {card}
               </button>
             ))}
         </fieldset>
       ))}
+      <p>{`${count} here`}</p>
       {lagMs ? <p>{`Moves are ${Math.round(lagMs / 1000)} s behind the database.`}</p> : null}
       {resets > 0 && <p>The board was reloaded.</p>}
       {failed && <p role="alert">That move may not have been saved.</p>}
