@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import lantern.base.access.RevocationKey;
-import lantern.base.access.RevocationKey.Claim;
-import lantern.base.access.TokenId;
+import lantern.base.identity.RevocationKey;
+import lantern.base.identity.RevocationKey.Claim;
+import lantern.base.identity.TokenId;
 import lantern.edge.revocation.Revocation;
 import lantern.storage.index.IndexLimits;
 

@@ -5,7 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import lantern.base.access.TokenId;
+import lantern.base.cluster.Region;
+import lantern.base.identity.TokenId;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
@@ -21,6 +22,7 @@ public final class TokenHolder implements Outlet {
   public int uses;
 
   public int refusals;
+  public final Set<Region> homesUsed = new HashSet<>();
 
   final TokenId id;
 
@@ -79,6 +81,7 @@ public final class TokenHolder implements Outlet {
       switch (requests.rule(id, home)) {
         case GOOD -> {
           uses++;
+          homesUsed.add(home);
           revoker.served(at, id, home);
         }
         case REVOKED -> revoker.refused(id);
@@ -102,6 +105,7 @@ public final class TokenHolder implements Outlet {
     uses++;
     isOut = false;
     subscribed.add(topic);
+    homesUsed.add(topic.home());
     revoker.served(process, id, topic.home());
   }
 

@@ -2,6 +2,7 @@ package lantern.base.access;
 
 import java.util.List;
 import java.util.Optional;
+import lantern.base.identity.TokenId;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
 import lantern.base.topic.Topic;
@@ -78,8 +77,8 @@ public final class Attendee {
 
   /** The hidden topic that carries a room's rosters. */
   public static Topic rosterOf(Topic room) {
-    var hex = HexFormat.of();
-    String path = "room/" + hex.toHexDigits(room.digestHigh()) + hex.toHexDigits(room.digestLow());
+
+    String path = "room/%016x%016x".formatted(room.digestHigh(), room.digestLow());
     return Topic.hidden(room.project(), path).orElseThrow();
   }
 

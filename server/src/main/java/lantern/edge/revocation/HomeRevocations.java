@@ -1,16 +1,19 @@
 package lantern.edge.revocation;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
-import lantern.base.access.RevocationKey.Claim;
-import lantern.base.access.TokenId;
 import lantern.base.cluster.Region;
+import lantern.base.identity.RevocationKey.Claim;
+import lantern.base.identity.TokenId;
 import lantern.base.topic.Freshness.Standing;
 import lantern.edge.delivery.Certainty;
+import lantern.edge.delivery.Delivery;
 import lantern.edge.revocation.HeadFollowers.Followed;
 import lantern.edge.revocation.HeadFollowers.Stage;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * is followed until all the home's lanes are known to be past the moment when it was first read.
  */
 final class HomeRevocations {
+  /** A process that starts has this long to catch up, before a home's lag or a cut excuses it. */
+  private static final long CATCH_UP_NANOS = SECONDS.toNanos(10);
+
   /** One key's head in this home. */
   final class Lookup {
     /** The key's passes have no answer for this home until it is open. */
@@ -84,7 +90,13 @@ final class HomeRevocations {
   private final List<Followed> followed = new ArrayList<>();
   private final List<Highest> highest = Claim.BOTH.stream().map(Highest::new).toList();
   private final SequencedSet<Lookup> opened = new LinkedHashSet<>();
-  private boolean isKnown;
+  private final long startedNanos;
+  private long openedNanos;
+
+  /** The process can answer for its topics, though perhaps from an old disk. */
+  private boolean isOpen;
+
+  private boolean isCurrent;
 
   /** Notices were missed, and their heads may still be on the way. */
   private boolean hasGap = true;
@@ -94,6 +106,7 @@ final class HomeRevocations {
   HomeRevocations(Region region, Revocations all) {
     this.region = region;
     this.all = all;
+    this.startedNanos = all.nowNanos();
     followed.add(all.heads.of(Revocation.noticesOf(region), (_, event) -> takeNotice(event)));
     for (Highest one : highest) {
       followed.add(
@@ -104,17 +117,23 @@ final class HomeRevocations {
 
   /** Once true, it stays so: the home's reported lag covers any later trouble. */
   boolean isKnown() {
-    return isKnown;
+    return isCurrent;
+  }
+
+  boolean isOpen() {
+    return isOpen;
   }
 
   /** Its history is older than the token, so it has forgotten no revocation of it. */
   boolean remembersAllOf(TokenId token) {
     long issuedMillis = token.issuedAtSeconds() * 1000;
-    return isKnown && followed.stream().allMatch(it -> it.isInEpochOlderThan(issuedMillis));
+    return isCurrent && followed.stream().allMatch(it -> it.isInEpochOlderThan(issuedMillis));
   }
 
-  boolean isBeingFetched() {
-    return !isKnown && followed.stream().anyMatch(it -> it.stage() == Stage.FETCHING);
+  boolean isWorthWaitingFor() {
+    if (isOpen)
+      return !isCurrent && all.nowNanos() - openedNanos <= CATCH_UP_NANOS + Delivery.TICK.toNanos();
+    return followed.stream().anyMatch(it -> it.stage() == Stage.FETCHING);
   }
 
   void lookUp(KeyInUse user, boolean isAwaited) {
@@ -131,23 +150,26 @@ final class HomeRevocations {
 
   /** Call it after the heads have taken their news. */
   void actOnGaps() {
-    if (!isKnown && followed.stream().anyMatch(it -> it.stage() != Stage.OPEN)) return;
+    if (!isOpen && followed.stream().anyMatch(it -> it.stage() != Stage.OPEN)) return;
     for (Highest one : highest) {
       if (!one.isNews) continue;
       one.isNews = false;
       all.recent.mayLack(one.claim, one.before);
       for (KeyInUse user : all.keysInUse()) {
-        if (user.key.claim() == one.claim && user.coveredFrom < one.before) lookUp(user, !isKnown);
+        if (user.key.claim() == one.claim && user.coveredFrom < one.before)
+          lookUp(user, !isCurrent);
       }
     }
-    isKnown = true;
+    if (!isOpen) openedNanos = all.nowNanos();
+    isOpen = true;
   }
 
   /**
    * @param standing read before the heads last took their news
    */
   void settle(Standing standing) {
-    if (!isKnown || (hasGap && !Certainty.covers(standing, gapNanos))) return;
+    isCurrent |= isOpen && isFarEnough(standing);
+    if (!isOpen || (hasGap && !Certainty.covers(standing, gapNanos))) return;
     hasGap = false;
     while (!opened.isEmpty() && Certainty.covers(standing, opened.getFirst().openedNanos)) {
       opened.getFirst().close();
@@ -160,6 +182,13 @@ final class HomeRevocations {
     for (KeyInUse user : all.keysInUse()) {
       for (Lookup lookup : user.lookups) if (lookup.home().equals(region)) lookup.close();
     }
+  }
+
+  private boolean isFarEnough(Standing standing) {
+    var asOfNanos = standing.asOfNanos();
+    if (asOfNanos.isPresent() && asOfNanos.getAsLong() - startedNanos >= 0) return true;
+    return all.nowNanos() - openedNanos > CATCH_UP_NANOS
+        && (asOfNanos.isPresent() || standing.cutOff());
   }
 
   private void takeNotice(byte @Nullable [] event) {

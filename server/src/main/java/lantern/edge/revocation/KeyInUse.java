@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import lantern.base.access.RevocationKey;
+import lantern.base.identity.RevocationKey;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code sub} or {@code jti} that clients of this thread have shown, and what is known of it. */

@@ -1,8 +1,8 @@
 package lantern.edge.revocation;
 
 import java.util.List;
-import lantern.base.access.TokenId;
 import lantern.base.cluster.Region;
+import lantern.base.identity.TokenId;
 
 /** One client's use of a token, for as long as a revocation must reach it. */
 public abstract class Pass {

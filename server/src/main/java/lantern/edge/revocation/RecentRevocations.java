@@ -1,16 +1,16 @@
 package lantern.edge.revocation;
 
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
-import lantern.base.access.RevocationKey;
-import lantern.base.access.RevocationKey.Claim;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import lantern.base.identity.RevocationKey;
+import lantern.base.identity.RevocationKey.Claim;
 
 /** The newest revocations whose notices one thread has seen, and a bound on all the others. */
 final class RecentRevocations {
-  /** A key, and its slot in a table that has just doubled. */
-  private static final int ROW_BYTES = 96;
+  /** A key, its time, and its entry in a table that has just doubled. */
+  private static final int ROW_BYTES = 112;
 
-  private final Object2LongLinkedOpenHashMap<RevocationKey> rows =
-      new Object2LongLinkedOpenHashMap<>();
+  private final SequencedMap<RevocationKey, Long> rows = new LinkedHashMap<>();
   private final long maxRows;
   private long lackedOfUsers;
   private long lackedOfTokens;
@@ -21,13 +21,15 @@ final class RecentRevocations {
 
   void add(Revocation revocation) {
     var key = revocation.key();
-    rows.putAndMoveToLast(key, Math.max(revocation.before(), before(key)));
-    if (rows.size() > maxRows) mayLack(rows.firstKey().claim(), rows.removeFirstLong());
+    rows.putLast(key, Math.max(revocation.before(), before(key)));
+    if (rows.size() <= maxRows) return;
+    var oldest = rows.pollFirstEntry();
+    mayLack(oldest.getKey().claim(), oldest.getValue());
   }
 
   /** 0 if it has no row. */
   long before(RevocationKey key) {
-    return rows.getLong(key);
+    return rows.getOrDefault(key, 0L);
   }
 
   /** Says that a revocation with that {@code before} may have no row. */

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import lantern.base.access.TokenId;
 import lantern.base.cluster.Region;
+import lantern.base.identity.TokenId;
 
 /** Judges the tokens of HTTP requests. A backend sends the same one each time, so some are kept. */
 public final class RequestPasses {

@@ -2,28 +2,24 @@ package lantern.edge.revocation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import lantern.base.access.RevocationKey;
-import lantern.base.access.RevocationKey.Claim;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
+import lantern.base.identity.RevocationKey;
+import lantern.base.identity.RevocationKey.Claim;
 import lantern.base.topic.Topic;
 
 /**
- * Voids the tokens that have a key, and whose {@linkplain lantern.base.access.TokenId#time time} is
- * under {@code before}. The names and the notice here are disk formats.
+ * Voids the tokens that have a key, and whose {@linkplain lantern.base.identity.TokenId#time time}
+ * is under {@code before}. The names and the notice here are disk formats.
  */
 public record Revocation(RevocationKey key, long before) {
-  private static final Pattern NOTICE =
-      Pattern.compile("\"(sub|jti)/([0-9a-f]{16})([0-9a-f]{16})/([0-9]{1,15})\"");
+  private static final String NOTICE = "\"(sub|jti)/[0-9a-f]{32}/[0-9]{1,15}\"";
 
   public static Revocation ofUser(String sub, long beforeSeconds) {
     return new Revocation(RevocationKey.of(Claim.SUB, sub), beforeSeconds);
@@ -49,14 +45,15 @@ public record Revocation(RevocationKey key, long before) {
   }
 
   static Optional<Revocation> inNotice(byte[] data) {
-    var parts = NOTICE.matcher(new String(data, ISO_8859_1));
-    if (!parts.matches()) return Optional.empty();
+    String text = new String(data, ISO_8859_1);
+    if (!text.matches(NOTICE)) return Optional.empty();
+    String[] parts = text.substring(1, text.length() - 1).split("/", -1);
     var key =
         new RevocationKey(
-            Claim.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),
-            HexFormat.fromHexDigitsToLong(parts.group(2)),
-            HexFormat.fromHexDigitsToLong(parts.group(3)));
-    return Optional.of(new Revocation(key, Long.parseLong(parts.group(4))));
+            parts[0].equals("sub") ? Claim.SUB : Claim.JTI,
+            Long.parseUnsignedLong(parts[1], 0, 16, 16),
+            Long.parseUnsignedLong(parts[1], 16, 32, 16));
+    return Optional.of(new Revocation(key, Long.parseLong(parts[2])));
   }
 
   /**

@@ -2,7 +2,6 @@ package lantern.edge.revocation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,10 +12,10 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Supplier;
-import lantern.base.access.RevocationKey;
-import lantern.base.access.RevocationKey.Claim;
-import lantern.base.access.TokenId;
 import lantern.base.cluster.Region;
+import lantern.base.identity.RevocationKey;
+import lantern.base.identity.RevocationKey.Claim;
+import lantern.base.identity.TokenId;
 import lantern.base.meter.RevocationMeters;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
@@ -41,7 +40,7 @@ public final class Revocations {
   private final Supplier<List<Region>> regions;
   private final Freshness freshness;
   private final Map<Region, HomeRevocations> homes = new LinkedHashMap<>();
-  private final Map<RevocationKey, KeyInUse> inUse = new Object2ObjectLinkedOpenHashMap<>();
+  private final Map<RevocationKey, KeyInUse> inUse = new LinkedHashMap<>();
   private final SequencedSet<Pass> waiting = new LinkedHashSet<>();
   private final Queue<Pass> voided = new ArrayDeque<>();
 
@@ -174,7 +173,7 @@ public final class Revocations {
       user.coveredFrom = time;
     } else {
       user.coveredFrom = 0;
-      for (var home : homes.values()) if (home.isKnown()) home.lookUp(user, true);
+      for (var home : homes.values()) if (home.isOpen()) home.lookUp(user, true);
     }
     return user;
   }
@@ -190,7 +189,8 @@ public final class Revocations {
     heads.takeNews();
     for (var home : homes.values()) home.actOnGaps();
     hasSecondOpinion = hasSecondOpinion || findsSecondOpinion();
-    isStarting = isStarting && homes.values().stream().anyMatch(HomeRevocations::isBeingFetched);
+    isStarting = false;
+    for (var home : homes.values()) isStarting |= home.isWorthWaitingFor();
     for (Pass pass; (pass = voided.poll()) != null; ) if (pass.isOpen) pass.revoked();
   }
 

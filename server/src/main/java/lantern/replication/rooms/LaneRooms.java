@@ -3,7 +3,6 @@ package lantern.replication.rooms;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,7 +47,7 @@ final class LaneRooms {
 
   private static final class Sender {
     /** The bytes that its part of each has taken. */
-    final Object2LongLinkedOpenHashMap<OpenRoom> rooms = new Object2LongLinkedOpenHashMap<>(2);
+    final Map<OpenRoom, Long> rooms = new LinkedHashMap<>(2);
 
     long lastNote;
     long heardNanos;
@@ -144,7 +143,9 @@ final class LaneRooms {
     if (grows && !memory.admits(project)) return false;
     if (room == null) rooms.put(part.roster(), room = new OpenRoom(part.roster(), nowNanos));
     long bytes = bytesOf(part);
-    long before = bytes == 0 ? sender.rooms.removeLong(room) : sender.rooms.put(room, bytes);
+    long before = sender.rooms.getOrDefault(room, 0L);
+    if (bytes == 0) sender.rooms.remove(room);
+    else sender.rooms.put(room, bytes);
     if (bytes > before) memory.take(project, bytes - before);
     if (bytes < before) memory.giveBack(project, before - bytes);
     room.roster.replace(id, part.count(), part.members(), nowNanos);

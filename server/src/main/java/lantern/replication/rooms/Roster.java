@@ -2,13 +2,13 @@ package lantern.replication.rooms;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import lantern.base.presence.MemberNote;
 import lantern.base.presence.MemberNote.Member;
@@ -76,9 +76,10 @@ final class Roster {
     if (listed == null || shown > MemberNote.MAX_LISTED) {
       return ("{\"count\":" + shown + "}").getBytes(UTF_8);
     }
-    var json = new StringJoiner(",", "{\"count\":" + shown + ",\"members\":[", "]}");
-    for (Copy copy : listed) json.add(copy.member.name() + copy.member.rest());
-    return json.toString().getBytes(UTF_8);
+    return listed.stream()
+        .map(copy -> copy.member.name() + copy.member.rest())
+        .collect(joining(",", "{\"count\":" + shown + ",\"members\":[", "]}"))
+        .getBytes(UTF_8);
   }
 
   private boolean isComparable() {

@@ -11,9 +11,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import lantern.base.access.TokenId;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
+import lantern.base.identity.TokenId;
 import lantern.edge.revocation.Revocation;
 import lantern.sim.Machine;
 import lantern.sim.Offboarding;
@@ -115,6 +115,23 @@ class RevokingTest {
     world.runFor(ofSeconds(4));
     assertEquals(0, older.uses);
     world.runUntil("a lasting cut shuts nobody out", () -> older.uses > 0);
+  }
+
+  @Test
+  void aReplicaThatWasDownDuringARevocationNeverServesTheToken() {
+    try (var small = World.running(Settings.of(1, 1), 1)) {
+      var all = new Revoker(small);
+      var home = small.in(0).getFirst();
+      var far = small.in(1).getFirst().kill();
+      all.insist(home, Revocation.ofUser("ana", 200), List.of(home.region));
+      var heal = small.isolate(List.of(far.start()));
+      var ana = all.hold(ANA, List.of(far));
+      small.runUntil("it is ready", () -> far.process.isReady());
+      small.runFor(ofSeconds(1));
+      heal.run();
+      small.runUntil("the token is out", ana::isOut);
+      assertFalse(ana.homesUsed.contains(home.region));
+    }
   }
 
   @Test

@@ -1,4 +1,4 @@
-package lantern.base.access;
+package lantern.base.identity;
 
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public record TokenId(
     return claim == RevocationKey.Claim.SUB ? issuedAtSeconds : 0;
   }
 
-  int heapBytes() {
+  public int heapBytes() {
     return (user == null ? 0 : KEY_BYTES) + (token == null ? 0 : KEY_BYTES);
   }
 }

@@ -1,10 +1,8 @@
-package lantern.base.access;
+package lantern.base.identity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import lantern.base.topic.Sha256;
 
 /** Stands for a {@code sub} or a {@code jti} in revocations, so that neither is stored. */
@@ -18,7 +16,7 @@ public record RevocationKey(Claim claim, long high, long low) {
 
     @Override
     public String toString() {
-      return name().toLowerCase(Locale.ROOT);
+      return this == SUB ? "sub" : "jti";
     }
   }
 
@@ -30,6 +28,6 @@ public record RevocationKey(Claim claim, long high, long low) {
   /** This text is stored, so it may never change. */
   @Override
   public String toString() {
-    return claim + "/" + HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+    return "%s/%016x%016x".formatted(claim, high, low);
   }
 }
