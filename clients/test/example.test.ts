@@ -54,7 +54,10 @@ test('two pages of the example follow moves, a freeze, a lost network, a restore
   await card(two, 'doing', 'Design').click();
   for (const page of [one, two]) await page.getByText('1 of 3 done').waitFor();
   await status('live');
-  equal(sockets.size, 1, 'three hooks, each mounted twice, share one socket');
+  await two.getByText('2 here').waitFor();
+  await card(one, 'todo', 'Ship').hover();
+  await two.locator('[style*=orange]', { hasText: 'Ship' }).waitFor();
+  equal(sockets.size, 1, 'four hooks, each mounted twice, share one socket');
 
   const { host } = new URL([...sockets][0]?.url() ?? '');
   const own = cluster.replicas.find(({ client }) => client.endsWith(host))?.id ?? '';
