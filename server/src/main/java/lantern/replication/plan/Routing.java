@@ -196,6 +196,8 @@ public final class Routing implements Endpoint, Wan.Listener {
 
   /** Whoever hears a link state passes it to its own region's designated replica. */
   private void passOn(LinkState state, long nowNanos) {
+    // The codec cannot name a region that this replica does not list.
+    if (!topology.has(state.region())) return;
     if (self.equals(designated)) take(state, nowNanos);
     else if (designated != null)
       neighbours.send(designated, codec.write(new PlanCodec.OfRegion(state)), nowNanos);
