@@ -10,9 +10,9 @@ import lantern.slices.message.SliceConsumer;
 
 /** The lanes that a consumer takes from one replica at a time: some or all of a column's. */
 record Share(SliceConsumer consumer, Column column, List<LaneId> lanes, List<Region> homes) {
-  Share(SliceConsumer consumer, Column column, List<LaneId> lanes) {
+  Share(SliceConsumer consumer, Column column, List<LaneId> listed) {
     this(consumer, column, new ArrayList<>(), new CopyOnWriteArrayList<>());
-    list(lanes);
+    list(listed);
   }
 
   /** Homes come and go with the config file. Any thread may read {@link #homes}. */
