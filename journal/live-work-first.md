@@ -1,0 +1,78 @@
+# Live work first, and a backlog gets what is left
+
+## The problem
+
+At full scale, 0.5.0 took 27 s to bring Sydney level after a 20 s cut, where the links needed 4.5 s.
+Pairs that were never cut were 1.9 s late, and 34,000 publishes were refused. Only the links paced a
+backlog, though every host pays to copy, apply, slice and deliver it. Deliveries tripled, and
+forwarded publishes shared a connection with copies of lanes.
+
+The simulator could not show this, since its hosts were free. A scenario can now give a host one
+queue for all its bytes, or charge its core thread for them (`HostCosts`). It still charges nothing
+for deliveries, and its TCP loses no packet in that queue.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A pace at each stage: copies, slices and deliveries | Not built. Each stage would hold a backlog of its own, and need its own loop. All of them follow from what pullers store |
+| A spike: a multiple of real time, starting at 1.5 and following the worst neighbour's queue | It spared live pairs, but missed three healing aims by 0.6 to 1.8 s. One bad host would set the pace of all |
+| Neighbours report their load | Not built. It needs a new format, so it would not work during an upgrade |
+| **One rate in bytes, with no limit until a round trip to the neighbours grows** | Chosen. The call that it times exists in 0.5.0. The rate also replaces the fixed limit on reads from disk |
+
+[The design](../design/relay.md#live-work-goes-first) has the rules.
+
+## What each part gains
+
+Simulated in `BusyHostsTest`: six replicas, whose hosts have 2.5 times their calm need, return from a
+20 s cut. The floor is 13.3 s. Each figure is one seed, and each row adds to the one above.
+
+| | Thin networks: level after; slowest publish | Few processors |
+|---|---|---|
+| No pace | Pieces cross twice, and the judge stops the run | Publishes get 504 |
+| The rate | 14.2 s; 199 ms | 15.0 s; 1,660 ms |
+| Stop while answers are overdue, fall half as fast, save up 0.5 s in place of 1, and give credit for three round trips | 14.8 s; 69 ms | 14.8 s; 846 ms |
+| Credit for one round trip | Not run | 14.0 s; 192 ms |
+| As it is now, with the mends below and publishes on their own connection | Both: 13.6 to 13.7 s; 86 to 101 ms | |
+
+| Part, by itself | Without | With |
+|---|---|---|
+| Ignoring the slowest answer, beside one slow host | Not level in 5 s | 2.8 s |
+| Storing no faster than applying, on a real replica beside 30 busy loops | 0.5.0 stored 16,900 to 25,800 events a second, and applied 2,800 to 8,400 | 17,081 stored, 17,086 applied (one run) |
+| Sharing writes, for a viewer that is sent 50 old events in 5 s | 50 writes or more | 14 |
+| A connection for forwarded publishes, while that for copies is held up | 504 | Stored |
+| The pace, in a refill of one replica | 3.8 s; slowest publish 156 ms | 4.1 s; 139 ms. A copy's credit already bounded that queue |
+
+A cut of 5 minutes has a floor of 200 s. Drafts took 210, 217 and 263 s.
+
+REAL
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| Pacing what is stored is enough | The link went on doubling into an 8 MiB window, and the puller's core did little but read it |
+| Three round trips of credit do no harm | Pullers often change a few seconds after a cut heals, and the old one sends its successor all that it holds, at once |
+| The calm round trip can be learnt whenever backlogs take under 200 kB/s | On thin hosts that is all the room there is. The target then crept up with the queue that it had allowed. The bound is now a share of the live rate |
+| A rate may rise, or be forgotten, while it is unused | That would let all that waits behind a lost piece through at once. The mend did not end the stall that had suggested it, which was the link's first guess |
+| Every old event should wait to share a write | Events of 8 KB fill packets anyway, so waiting can only make bursts. The gain of exempting them was not measured apart |
+| A leap in a link's delay was already told from a queue | Only in the rate. The receiver still reported an overflow, so the sender shed regions and the planner found its egress full. Thin flows also missed the leap, and its last 10 ms counted as a queue |
+
+## Loops and constants
+
+This did not make them fewer. One control loop came, and one fixed throttle went. Sixteen named
+constants came, and three went. The link's own ceiling for a returning region, and its yielding to
+other regions' queues, both remain: they guard a shared egress, which no call inside a region crosses.
+
+## Still open
+
+- A link's first guess is at least 1 MB/s, and cannot be taken back for a round trip. On simulated
+  hosts of about 9 Mbit/s, publishes took up to 1 s during the first 5 s. The test of a 5-minute cut
+  therefore has hosts twice as wide.
+- A region of one has no neighbour to call, so it has no pace.
+- `healing-misses-its-aim` is traced, and not mended. The link is half used for the 1.4 s in which rates
+  double. Flows then keep the shares that they had when it filled, which differ by a quarter for
+  each lane. So one flow finishes alone, for a second, at 40% of the link. A bolder start would gain
+  about 0.4 s, by estimate, at the cost of regions behind the same egress.
+- `known-catch-up-holds-back` and `slow-recovery` are about capped links and egresses, where hosts
+  never queue. The pace does nothing for them.
