@@ -18,7 +18,7 @@ for deliveries, and its TCP loses no packet in that queue.
 | A pace at each stage: copies, slices and deliveries | Not built. Each stage would hold a backlog of its own, and need its own loop. All of them follow from what pullers store |
 | A spike: a multiple of real time, starting at 1.5 and following the worst neighbour's queue | It spared live pairs, but missed three healing aims by 0.6 to 1.8 s. One bad host would set the pace of all |
 | Neighbours report their load | Not built. It needs a new format, so it would not work during an upgrade |
-| **One rate in bytes, with no limit until a round trip to the neighbours grows** | Chosen. The call that it times exists in 0.5.0. The rate also replaces the fixed limit on reads from disk |
+| **One rate in bytes, with no limit until a round trip to the neighbours grows** | Chosen. The call that it times exists in 0.5.0. It takes over the fixed limit on reads from disk |
 
 [The design](../design/relay.md#live-work-goes-first) has the rules.
 
@@ -45,7 +45,25 @@ Simulated in `BusyHostsTest`: six replicas, whose hosts have 2.5 times their cal
 
 A cut of 5 minutes has a floor of 200 s. Drafts took 210, 217 and 263 s.
 
-REAL
+## Real processes
+
+Three regions had ten replicas in all, on one machine of 32 cores that ran nothing else. Each host
+had one queue for all its packets, at 2.5 times its calm need. Sydney returned from a 20 s cut. The
+builds took turns, three runs each.
+
+| | 6e6832d5 | ca4a2ab9 | Aim |
+|---|---|---|---|
+| Pairs that were never cut: p99 of the worst 5 s, ms | 1,163; 757; 1,059 | **621**; 522; 354 | Calm + 500, which the first run missed by 37 |
+| Sydney's own events, ms | 2,257; 3,105; 3,076 | 311; 448; 352 | Calm + 500 |
+| Publishes that failed | 0; 23; 17 | 0; 0; 0 | 0 |
+| Level after, s | 14; 14; 13 | 13; 14; 14 | The floor is 8.9 |
+
+The spike had done better in this scene, on another machine: about 200 ms, 140 ms and 11 s. Its slow
+start probably spares the first packets that this design loses. That is not confirmed.
+
+With five replicas on four crowded cores, drafts were level after 18, 17 and 15 s, and 6e6832d5
+after 9.2 s. Sydney's own p99 was 528, 415 and 869 ms, against 2,837. So on busy hosts the pace can
+nearly double the time that a backlog takes. The margin went from 10 to 15 ms before the third of those runs.
 
 ## Wrong guesses
 
@@ -56,11 +74,12 @@ REAL
 | The calm round trip can be learnt whenever backlogs take under 200 kB/s | On thin hosts that is all the room there is. The target then crept up with the queue that it had allowed. The bound is now a share of the live rate |
 | A rate may rise, or be forgotten, while it is unused | That would let all that waits behind a lost piece through at once. The mend did not end the stall that had suggested it, which was the link's first guess |
 | Every old event should wait to share a write | Events of 8 KB fill packets anyway, so waiting can only make bursts. The gain of exempting them was not measured apart |
+| The free share needs no limit in bytes | Entries that share one reading of the lane's clock were all free, and passed the limit on reads from disk |
 | A leap in a link's delay was already told from a queue | Only in the rate. The receiver still reported an overflow, so the sender shed regions and the planner found its egress full. Thin flows also missed the leap, and its last 10 ms counted as a queue |
 
 ## Loops and constants
 
-This did not make them fewer. One control loop came, and one fixed throttle went. Sixteen named
+This did not make them fewer. One control loop came, which took in a fixed throttle. Fifteen named
 constants came, and three went. The link's own ceiling for a returning region, and its yielding to
 other regions' queues, both remain: they guard a shared egress, which no call inside a region crosses.
 

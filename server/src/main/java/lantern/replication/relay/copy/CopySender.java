@@ -216,7 +216,7 @@ final class CopySender {
     long next = sent.position() + 1;
     if (next > localLane.position()) return lose(nowNanos);
     boolean fromDisk = log.recent(next).isEmpty();
-    if (fromDisk && !gate.isOpen(nowNanos)) return false;
+    if (fromDisk && !gate.mayRead(nowNanos)) return false;
     long maxBytes = Math.min(frameBytes, creditThroughBytes - sentBytes);
     if (fromDisk) maxBytes = Math.min(maxBytes, pace.passesWithin(RelayTiming.TICK_NANOS, 0));
     var read = log.read(next, (int) maxBytes);
@@ -225,7 +225,7 @@ final class CopySender {
       return lose(nowNanos);
     }
     for (var entry : entries) {
-      if (fromDisk) gate.pass(entry, nowNanos);
+      if (fromDisk) gate.read(entry, nowNanos);
       sentBytes += entry.sizeBytes();
     }
     sent = entries.getLast().logId();

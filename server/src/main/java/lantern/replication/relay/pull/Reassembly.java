@@ -291,7 +291,7 @@ public final class Reassembly {
         !broken && position < Offsets.position(guard) && isWhole(position);
         position++) {
       if (!lane.mayTakeMore()) break;
-      if (!gate.isOpen(nowNanos) || localLane.waitsForIndex()) {
+      if (nowNanos < gate.opensAtNanos() || localLane.waitsForIndex()) {
         nextNanos = Math.max(gate.opensAtNanos(), nowNanos + RelayTiming.RETRY_NANOS);
         break;
       }

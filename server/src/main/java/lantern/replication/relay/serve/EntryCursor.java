@@ -39,8 +39,8 @@ final class EntryCursor {
     if (atHand.isEmpty()) return null;
     var entry = atHand.get((int) index);
     if (position > passedThrough) {
-      if (!gate.isOpen(nowNanos)) return null;
-      gate.pass(entry, nowNanos);
+      if (!gate.mayRead(nowNanos)) return null;
+      gate.read(entry, nowNanos);
       passedThrough = position;
     }
     return entry;

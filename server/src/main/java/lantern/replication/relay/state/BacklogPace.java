@@ -44,6 +44,7 @@ public final class BacklogPace {
   private long lastTripNanos;
   private long inUseUntilNanos = Long.MIN_VALUE;
   private long spentUntilNanos;
+  private long readUntilNanos = Long.MIN_VALUE;
   private long steeredAtNanos;
 
   public BacklogPace(long nowNanos) {
@@ -92,6 +93,12 @@ public final class BacklogPace {
     rate = isInUse(nowNanos) ? Math.clamp(next, trifle, MAX_RATE) : MAX_RATE;
   }
 
+  /** When a rate that is taken until some time will have carried these bytes too. */
+  private static long later(long untilNanos, long bytes, double rate, long nowNanos) {
+    long fromNanos = Math.max(untilNanos, nowNanos - RelayTiming.FAST_NANOS);
+    return Math.min(fromNanos + (long) ((double) bytes * 1e9 / rate), nowNanos + HORIZON_NANOS);
+  }
+
   private double targetNanos() {
     return 2 * calmNanos + MARGIN_NANOS;
   }
@@ -107,8 +114,14 @@ public final class BacklogPace {
       return Math.min(freeAtNanos, paidAtNanos);
     }
 
-    public boolean isOpen(long nowNanos) {
-      return nowNanos >= opensAtNanos();
+    /** Whether the next entry may come from the disk. Even free ones keep to the most there. */
+    public boolean mayRead(long nowNanos) {
+      return nowNanos >= Math.max(opensAtNanos(), readUntilNanos);
+    }
+
+    public void read(Entry entry, long nowNanos) {
+      readUntilNanos = later(readUntilNanos, entry.sizeBytes(), MAX_RATE, nowNanos);
+      pass(entry, nowNanos);
     }
 
     public void pass(Entry entry, long nowNanos) {
@@ -131,9 +144,7 @@ public final class BacklogPace {
     public void pay(long bytes, long nowNanos) {
       paid.add(bytes, nowNanos);
       inUseUntilNanos = nowNanos + FORGET_NANOS;
-      long fromNanos = Math.max(spentUntilNanos, nowNanos - RelayTiming.FAST_NANOS);
-      long costNanos = (long) ((double) bytes * 1e9 / rate);
-      spentUntilNanos = Math.min(fromNanos + costNanos, nowNanos + HORIZON_NANOS);
+      spentUntilNanos = later(spentUntilNanos, bytes, rate, nowNanos);
       paidAtNanos = spentUntilNanos;
     }
   }
