@@ -65,6 +65,35 @@ With five replicas on four crowded cores, drafts were level after 18, 17 and 15 
 after 9.2 s. Sydney's own p99 was 528, 415 and 869 ms, against 2,837. So on busy hosts the pace can
 nearly double the time that a backlog takes. The margin went from 10 to 15 ms before the third of those runs.
 
+## Forty real replicas: the goal was missed
+
+One run of ca4a2ab9 cut a region of 40 off for 20 s, at 150,000 events a second. It was level **21 s**
+after the cut healed, against a goal of 9. **17,800 publishes were refused,** and no viewer was sent away.
+The hosts had little to spare. Network interrupts took half a core of their two, and 1,611 publishes
+were refused even in the calm phase. Only that region had viewers, so pairs that were never cut were not measured.
+
+| Seconds after healing | Deliveries a second (670,000 when calm) | p99 of the events delivered | Acknowledgements: p99; refused |
+|---|---|---|---|
+| 1 to 3 | 1.0 to 1.3 million | 21 s | Up to 1.4 s; 2,251 |
+| 4 to 7 | 1.6 to 2.1 million | 19.4, falling to 15.7 s | Up to 1.4 s; 287 |
+| 8 to 17 | 1.5, falling to 0.9 million | 14.6, falling to 9.9 s | Up to 3.0 s; 15,273, nearly all in second 15 |
+| 18 to 20 | 0.7 million | 8.8, 3.9, then 0.4 s | 0.4 s; none |
+
+No metric shows the pace, so these causes are inferred:
+
+- **Pullers share unevenly.** Most of the backlog had gone by second 12, while the stalest lanes gained
+  only half a second each second. At one moment, one replica was 0.4 s behind one home and 8.8 s behind another.
+  A puller whose own host is busy sees every answer late, and no other replica can use the room for its lane.
+- **The round trip misses the workers.** Four replicas fell sick with waits of 48 to 128 ms for a
+  processor or a worker. A call is answered by the core thread alone, and the slowest answer is ignored,
+  though it may be a leader's.
+- **Most refusals came from one stall.** In second 15 a neighbour took one replica for silent. Its host
+  had lost under 0.1 core to steal. Whether it led a lane was not traced.
+- **The start is too bold for full hosts,** as the 2,251 early refusals suggest.
+
+Next, export the rate and the round trip as metrics. Then try a longer target for the puller that is
+furthest behind, and count the leaders' commit time beside the round trip.
+
 ## Wrong guesses
 
 | Guess | What happened |
