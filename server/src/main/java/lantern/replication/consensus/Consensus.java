@@ -201,7 +201,16 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   public void adopt(Retention.Policy policy) {
-    host.retention.adopt(policy);
+    var told = host.policy.toTell();
+    host.policy.adopt(policy);
+    groups.getFirst().rivals.reviewPolicy();
+    if (!told.equals(host.policy.toTell())) groups.forEach(group -> group.rivals.retell());
+  }
+
+  /** From now on no neighbour that reaches this replica expires events sooner than it would. */
+  public void shareRetention() {
+    host.policy.share();
+    groups.forEach(group -> group.rivals.retell());
   }
 
   /** By what has committed in a copy of any lane. */

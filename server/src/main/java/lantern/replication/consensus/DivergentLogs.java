@@ -88,6 +88,7 @@ final class DivergentLogs {
     if (nowNanos >= reviewAtNanos) {
       reviewAtNanos = nowNanos + REVIEW_NANOS;
       heard.keySet().forEach(this::judge);
+      reviewPolicy();
       for (var rival : rivals) {
         toldOn.remove(rival);
         group.send(rival, new Dispute(group.lane.committed().logId()), nowNanos);
@@ -99,6 +100,21 @@ final class DivergentLogs {
   void hear(Link link, History history) {
     heard.put(link.peer(), new Heard(link, history));
     judge(link.peer());
+    reviewPolicy();
+  }
+
+  /** Has each neighbour told this replica's history again. */
+  void retell() {
+    toldOn.clear();
+  }
+
+  /** Every lane hears the same, but at different moments, so only the first forgets anything. */
+  void reviewPolicy() {
+    var inReach = heard.keySet().stream().flatMap(id -> current(id).stream()).toList();
+    host.policy.hear(
+        inReach,
+        group.lane.id().number() == 0 && 2 * (inReach.size() + 1) > host.neighbours.size() + 1);
+    host.retention.adopt(host.policy.longest());
   }
 
   /**
@@ -273,7 +289,12 @@ final class DivergentLogs {
   private History own() {
     var configuration = group.configuration();
     boolean isSuspect = group.log.hardState().isSuspect();
-    return new History(ownLineage(), configuration.ids(), isSuspect, configuration.branchTerm());
+    return new History(
+        ownLineage(),
+        configuration.ids(),
+        isSuspect,
+        configuration.branchTerm(),
+        host.policy.toTell());
   }
 
   Lineage ownLineage() {

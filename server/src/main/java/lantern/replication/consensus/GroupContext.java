@@ -20,6 +20,7 @@ final class GroupContext {
   final Channel mesh;
   final Health health;
   final Retention retention;
+  final RegionPolicy policy;
   final Witnesses witnesses;
   final Levels levels;
   final Supplier<Room> room;
@@ -62,6 +63,7 @@ final class GroupContext {
     this.mesh = health.consensus();
     this.health = health;
     this.retention = retention;
+    this.policy = new RegionPolicy(retention.policy());
     this.witnesses = witnesses;
     this.levels = levels;
     this.room = room;

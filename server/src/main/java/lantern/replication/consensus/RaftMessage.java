@@ -1,6 +1,7 @@
 package lantern.replication.consensus;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import lantern.base.cluster.ReplicaId;
@@ -142,8 +143,14 @@ sealed interface RaftMessage {
    * @param lineage that of its newest configuration, with its newest committed entry
    * @param isSuspect its log is a copy, empty or cut short
    * @param branchTerm that of its latest recovery or new epoch
+   * @param policy the one in force on the sender. 0.5.0 leaves it out.
    */
-  record History(Lineage lineage, List<ReplicaId> voters, boolean isSuspect, long branchTerm)
+  record History(
+      Lineage lineage,
+      List<ReplicaId> voters,
+      boolean isSuspect,
+      long branchTerm,
+      Optional<Retention.Policy> policy)
       implements RaftMessage {}
 
   default byte[] encode(int lane) {
@@ -173,6 +180,7 @@ sealed interface RaftMessage {
       case History m -> {
         m.lineage.write(out.number(9));
         out.packed(m.voters, id -> out.text(id.name())).flag(m.isSuspect).number(m.branchTerm);
+        m.policy.ifPresent(policy -> policy.write(out));
       }
     }
     return out.toBytes();
@@ -203,7 +211,11 @@ sealed interface RaftMessage {
       case 10 -> new Witnessed(SealedEntry.read(in));
       default ->
           new History(
-              Lineage.read(in), in.packed(() -> new ReplicaId(in.text())), in.flag(), in.count());
+              Lineage.read(in),
+              in.packed(() -> new ReplicaId(in.text())),
+              in.flag(),
+              in.count(),
+              in.hasMore() ? Optional.of(Retention.Policy.read(in)) : Optional.empty());
     };
   }
 }

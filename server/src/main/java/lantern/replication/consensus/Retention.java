@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneLog;
 import lantern.base.log.RegionRoom;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
 import lantern.base.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,20 @@ public final class Retention {
 
     /** More could keep an event past the time by which it must have expired. */
     private static final long MAX_DRIFT_MILLIS = 1000;
+
+    static Policy read(WireReader in) {
+      return new Policy(Duration.ofNanos(in.count()), Duration.ofNanos(in.count()));
+    }
+
+    void write(WireWriter out) {
+      out.number(retention.toNanos()).number(maxHold.toNanos());
+    }
+
+    Policy orLonger(Policy other) {
+      return new Policy(
+          Collections.max(List.of(retention, other.retention)),
+          Collections.max(List.of(maxHold, other.maxHold)));
+    }
 
     /** How long a clock that runs fast must wait for {@code retention} to have passed. */
     private Duration safeRetention() {
@@ -77,8 +94,9 @@ public final class Retention {
 
   /** What has expired stays so. */
   void adopt(Policy next) {
+    if (next.equals(policy)) return;
     policy = next;
-    for (var lane : kept) lane.byRegion.values().forEach(it -> it.retain(next.retention));
+    for (var lane : kept) lane.byRegion.values().forEach(it -> it.retain(next.safeRetention()));
   }
 
   /** A new region has received nothing, so events are held for it. */

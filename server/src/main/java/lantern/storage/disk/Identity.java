@@ -119,8 +119,9 @@ record Identity(int format, String cluster, String region, String replica, LaneC
       exceptions.put(home, stored.of(home));
       if (!topology.has(home)) continue;
       throw new IOException(
-          ("its `lanes` for %s is %d, and the config file's is %d. A home's count cannot change, so"
-                  + " set it to %2$d. If %1$s has never formed, an empty folder will do instead")
+          ("its `lanes` for %s is %d, and the config file's is %d. A home keeps the count that it"
+                  + " formed with. If %1$s formed with %2$d, mend the file. If it formed with %3$d or"
+                  + " not at all, this folder was first started with a wrong file, so empty it")
               .formatted(home, stored.of(home), lanes.of(home)));
     }
     return new LaneCounts(lanes.usual(), exceptions);

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import lantern.Warnings;
 import lantern.base.cluster.Levels;
@@ -115,7 +116,7 @@ class ElectionTest {
 
     a.receive(
         a.host.mesh.link(b.peer()),
-        new RaftMessage.History(rootless, a.configuration().ids(), false, 9),
+        new RaftMessage.History(rootless, a.configuration().ids(), false, 9, Optional.empty()),
         NOW);
 
     assertEquals(0, log.committedThrough());

@@ -3,7 +3,9 @@ package lantern.replication.consensus;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
@@ -34,7 +36,8 @@ class RaftMessageFuzzTest {
                 Lineage.NONE.branching(entry, 9, new Epoch(6)),
                 List.of(new ReplicaId("a")),
                 true,
-                9),
+                9,
+                Optional.of(new Retention.Policy(Duration.ofMinutes(10), Duration.ofMinutes(30)))),
             new RaftMessage.Dispute(entry.logId()))
         .map(message -> message.encode(0));
   }
