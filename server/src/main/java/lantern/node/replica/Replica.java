@@ -207,6 +207,10 @@ public final class Replica {
     publishing.publish(drafts, askedAtNanos, answer, nowNanos);
   }
 
+  public void shareRetention() {
+    consensus.shareRetention();
+  }
+
   public void adopt(Retention.Policy retention) {
     consensus.adopt(retention);
   }
