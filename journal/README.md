@@ -8,6 +8,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [Forming on an order](forming-on-an-order.md)
 - [Seals](seals.md)
+- [Revoking](revoking.md)
+- [Presence](presence.md)
 - [Ranking two histories](ranking-histories.md)
 - [Dated epochs](dated-epochs.md)
 - [Leads on lost data](leads-on-lost-data.md)
