@@ -24,6 +24,9 @@ final class ValueWatch extends Subscription {
   /** The feed's epoch, while that seems to be earlier than the client's own. */
   private @Nullable Epoch outdated;
 
+  /** Its cursor came past the replica's head, so {@link #judgeAhead} will end any wait. */
+  private boolean isAhead;
+
   private Topics.@Nullable Read asked;
   private boolean isResting;
   private long sentNanos;
@@ -45,7 +48,7 @@ final class ValueWatch extends Subscription {
   @Override
   void open(Cursor head) {
     var held = new Cursor(epoch, seq);
-    boolean isAhead = Certainty.isAhead(held, head);
+    isAhead = Certainty.isAhead(held, head);
     if (!epoch.equals(feed.epoch()) && (isAhead || epoch.equals(head.epoch()))) {
       outdated = feed.epoch();
     }
@@ -138,7 +141,9 @@ final class ValueWatch extends Subscription {
 
   /** Whether that number of the feed's epoch would be news. */
   private boolean lacks(long number) {
-    if (!feed.epoch().equals(outdated)) outdated = null;
+    if (outdated != null && !feed.epoch().equals(outdated)) {
+      outdated = isAhead && epoch.isLikelyLaterThan(feed.epoch()) ? feed.epoch() : null;
+    }
     return epoch.equals(feed.epoch()) ? seq < number : outdated == null;
   }
 

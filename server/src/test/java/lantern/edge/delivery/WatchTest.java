@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.Stream;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +119,23 @@ final class WatchTest {
     var returning = watch(old, WatchPace.AT_ONCE);
     scene.pass(1000);
     assertTrue(returning.take().contains("value 1"));
+  }
+
+  @Test
+  void aReplicaThatIsTwoEpochsBehindSendsNothingOfEither() {
+    var epochs =
+        Stream.of(1, 2, 3).map(n -> Epoch.dated(1_800_000_000_000L + n * 60_000, n)).toList();
+    scene.lagMillis = 60_000L;
+    scene.topics.begin(epochs.get(0));
+    var watcher = watch(new Start.After(new Cursor(epochs.get(2), 1)), WatchPace.AT_ONCE);
+    watcher.take();
+
+    scene.topics.begin(epochs.get(1));
+    scene.topics.publish(TOPIC, 5);
+    assertEquals(List.of(), watcher.take());
+    scene.topics.begin(epochs.get(2));
+    scene.topics.publish(TOPIC, 2);
+    assertEquals(List.of("value 2"), watcher.take());
   }
 
   @Test
