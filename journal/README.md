@@ -25,6 +25,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Sick is not dead, and busy is not silent](sick-is-not-dead.md). **Partly gone:** slow hosts are now [judged by their waits](judging-a-slow-host.md).
 - [Judging a slow host](judging-a-slow-host.md)
 - [Time without wall clocks](time-without-wall-clocks.md)
+- [How many lanes a home has](how-many-lanes.md)
+- [Idle lanes](idle-lanes.md)
 
 ## Storage and replay
 
@@ -60,12 +62,16 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Growing the peer format](growing-the-peer-format.md)
 - [Routing a publish](routing-a-publish.md)
 - [Publish through a neighbour](publishing-through-a-neighbour.md)
+- [Live work first, and a backlog gets what is left](live-work-first.md)
 
 ## Large regions
 
 - [Columns](columns.md)
 - [A source for each column](a-source-for-each-column.md)
 - [One way to serve a client](one-way-to-serve.md)
+- [One beat](one-beat.md)
+- [One judge of hosts](one-judge-of-hosts.md)
+- [Quiet links](quiet-links.md)
 
 ## The client port and gateways
 
@@ -83,6 +89,10 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Gateways that keep nothing](gateways.md). **Mostly gone.** See [slices](slices.md).
 - [A gateway is a filter and a position](slices.md). **Partly gone:** its margin for expiry gave way to [one view of a cursor](one-view-of-a-cursor.md).
 - [One view of a cursor](one-view-of-a-cursor.md)
+- [A storm on cold code](cold-code.md)
+- [Spreading viewers, and their reloads](crowds.md)
+- [Finishing a viewer before starting the next](finishing-a-viewer-first.md)
+- [Watches](watches.md)
 
 ## Clients and the outbox
 
@@ -109,6 +119,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [JVM settings](jvm-settings.md)
 - [What an idle replica costs](an-idle-replica.md)
 - [A replica and its floor](a-replica-and-its-floor.md)
+- [Changing a running cluster](changing-a-running-cluster.md)
 
 ## Testing and measuring
 
@@ -128,6 +139,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Forty machines, on hosts with nothing to spare](forty-machines.md)
 - [Measurements of 0.4.0](measurements-of-0.4.0.md)
 - [Earlier measurements](earlier-measurements.md). Releases up to 0.3.0.
+- [One region of 40, on real machines](one-region-runs.md)
 
 ## The code
 

@@ -21,3 +21,11 @@ None of these alternatives was built or timed. They were weighed by reading the 
 ## A wrong guess
 
 `watching` was to carry only the head. A client that returns with cursor 5 and is told of head 3 cannot tell a replica that is behind from a new epoch, and in the second case it must not say `live`. So the frame names its epoch.
+
+## What the random seeds found
+
+Each random run now has a watcher. The first thousand seeds found three faults that the unit tests and the real processes had not:
+
+- A subscription whose first answer was a reset could [change its epoch silently](bugs/reset-subscriber-changes-epoch-silently.md).
+- Answering a watch could read a head from disk on the port's thread.
+- A watcher that was ahead of its replica waited only for the replica's next epoch. A replica that was two epochs behind then sent it a value of the one between.

@@ -8,13 +8,23 @@
 
 pid='' loops=() form=1
 
-# Lantern takes the last cores, since interrupts favour the first. All else keeps off them.
+# Prints those cores, from the one with most of the devices' interrupts to the one with fewest.
+by_interrupts() {
+  awk -v cores="$*" '
+    NR == 1 { for (i = 1; i <= NF; i++) column[substr($i, 4)] = i + 1; count = split(cores, core, " ") }
+    $1 ~ /^[0-9]+:/ { for (i = 1; i <= count; i++) sum[i] += $column[core[i]] }
+    END { for (i = 1; i <= count; i++) printf "%.0f %s\n", sum[i], core[i] }' /proc/interrupts |
+    sort -k1,1nr | cut -d' ' -f2
+}
+
+# Lantern takes the cores that the network disturbs least. All else keeps off them.
 share_out_cores() {
   local range all=()
   for range in $(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/$$/status | tr , ' '); do
     mapfile -t -O "${#all[@]}" all < <(seq "${range%-*}" "${range#*-}")
   done
   ((${#all[@]} > number)) || fail "$name needs $number cores and one to spare, but has ${#all[@]}"
+  mapfile -t all < <(by_interrupts "${all[@]}")
   own_cores=("${all[@]: -number}")
   taskset -pc "$(commas "${all[@]:0:${#all[@]}-number}")" $$ >/dev/null
 }
