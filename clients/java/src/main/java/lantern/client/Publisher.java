@@ -81,7 +81,8 @@ public final class Publisher implements AutoCloseable {
    * @throws IllegalArgumentException if the data is not one JSON value
    */
   public CompletableFuture<Receipt> publish(Event event) {
-    return enqueue(event.topic(), event.json(), event.key(), event.seq(), event.writer());
+    return enqueue(
+        event.topic(), event.json(), event.key(), event.seq(), event.writer(), event.keep());
   }
 
   /** Tells a topic's viewers to reload. The reset takes the topic's next number. */
@@ -97,7 +98,7 @@ public final class Publisher implements AutoCloseable {
   /** The same, but this writer takes the topic from its owner. {@code "*"} leaves it with none. */
   public CompletableFuture<Receipt> reset(
       String topic, @Nullable String key, @Nullable Long seq, @Nullable String writer) {
-    return enqueue(topic, null, key, seq, writer);
+    return enqueue(topic, null, key, seq, writer, null);
   }
 
   /** The regions that a topic may start with. It blocks, and tries each replica once. */
@@ -110,11 +111,12 @@ public final class Publisher implements AutoCloseable {
       @Nullable String json,
       @Nullable String key,
       @Nullable Long seq,
-      @Nullable String writer) {
+      @Nullable String writer,
+      @Nullable Duration keep) {
     if (key == null) key = drawKey();
     var pending =
         new Pending(
-            Wire.encode(topic, json, key, seq, writer),
+            Wire.encode(topic, json, key, seq, writer, keep),
             seq,
             json == null,
             Moment.now().plus(timeoutMillis));

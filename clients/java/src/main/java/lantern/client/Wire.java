@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +45,8 @@ final class Wire {
       @Nullable String json,
       String key,
       @Nullable Long seq,
-      @Nullable String writer) {
+      @Nullable String writer,
+      @Nullable Duration keep) {
     if (json != null) requireOneValue(json);
     var text =
         "{\"topic\":\""
@@ -52,6 +54,7 @@ final class Wire {
             + "\",\"key\":\""
             + escape(key)
             + (writer == null ? "" : "\",\"writer\":\"" + escape(writer))
+            + (keep == null ? "" : "\",\"keep\":\"" + keep.toSeconds() + "s")
             + (seq == null ? "\"" : "\",\"seq\":" + seq)
             + (json == null ? ",\"reset\":" : ",\"data\":")
             + (json == null ? "true" : json)

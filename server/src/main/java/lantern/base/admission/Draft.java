@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import lantern.base.topic.Keep;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Writer;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param maySkip it is a reset, and {@code seq} may be any number above the topic's last. Only the
  *     lane's leader knows that number, so the token's grant travels there with the draft
  * @param writer a topic that has an owner takes only that writer's drafts
+ * @param keepSeconds how long watchers get it even if it has expired, or 0
  */
 public record Draft(
     Topic topic,
@@ -25,7 +27,8 @@ public record Draft(
     byte @Nullable [] key,
     OptionalLong seq,
     boolean maySkip,
-    Writer writer) {
+    Writer writer,
+    int keepSeconds) {
   public static final int MAX_KEY_BYTES = 128;
   public static final int MAX_PER_REQUEST = 1000;
   public static final int MAX_REQUEST_BYTES = 4 << 20;
@@ -37,7 +40,7 @@ public record Draft(
   private static final int OVERHEAD_BYTES = 256;
 
   public Draft(Topic topic, byte[] data, byte @Nullable [] key, OptionalLong seq) {
-    this(topic, data, key, seq, false, Writer.NONE);
+    this(topic, data, key, seq, false, Writer.NONE, 0);
   }
 
   /** Tells the topic's viewers to reload. */
@@ -47,16 +50,21 @@ public record Draft(
 
   /** The same, but allowed to skip numbers if it is a reset. */
   public Draft allowedToSkip() {
-    return new Draft(topic, data, key, seq, isReset(), writer);
+    return new Draft(topic, data, key, seq, isReset(), writer, keepSeconds);
   }
 
   public Draft by(Writer writer) {
-    return new Draft(topic, data, key, seq, maySkip, writer);
+    return new Draft(topic, data, key, seq, maySkip, writer, keepSeconds);
   }
 
-  /** Or a hidden topic. Processes of 0.5.0 would drop the name, and not heed the topic. */
+  public Draft keptFor(int seconds) {
+    return new Draft(topic, data, key, seq, maySkip, writer, seconds);
+  }
+
+  /** Or a hidden topic, or is to be kept. Processes of 0.5.0 would heed none of those. */
   public static boolean anyNamesAWriter(List<Draft> drafts) {
-    for (var draft : drafts) if (!draft.writer.isNone() || draft.topic.isHidden()) return true;
+    for (var draft : drafts)
+      if (!draft.writer.isNone() || draft.topic.isHidden() || draft.keepSeconds > 0) return true;
     return false;
   }
 
@@ -72,7 +80,20 @@ public record Draft(
     return data.length <= TopicEvent.MAX_DATA_BYTES
         && (key == null || (key.length > 0 && key.length <= MAX_KEY_BYTES))
         && seq.orElse(1) > 0
+        && (keepSeconds == 0 || canBeKept())
         && !(isReset() && seq.orElse(1) > MAX_RESET_SEQ);
+  }
+
+  private boolean canBeKept() {
+    return keepSeconds > 0
+        && keepSeconds <= Keep.MAX_SECONDS
+        && !isReset()
+        && data.length <= Keep.MAX_DATA_BYTES;
+  }
+
+  /** What it counts as among its home's kept values, or 0. */
+  public int keptBytes() {
+    return keepSeconds == 0 ? 0 : Keep.costBytes(data.length);
   }
 
   /** The project that all of them belong to, or an empty name if there are several. */

@@ -25,7 +25,8 @@ public sealed interface Outcome {
     MAY_NOT_SKIP,
 
     /** Its request names a writer, and the cluster may still have processes that know of none. */
-    NOT_UPGRADED
+    NOT_UPGRADED,
+    TOO_MANY_KEPT_VALUES
   }
 
   /** Perhaps stored. */

@@ -18,7 +18,9 @@ public final class PublishCodec {
     out.flag(draft.seq().isPresent());
     draft.seq().ifPresent(out::number);
     if (draft.isReset()) out.flag(draft.maySkip());
-    if (!draft.writer().isNone()) out.int32(draft.writer().digest());
+    boolean isKept = draft.keepSeconds() > 0;
+    if (isKept || !draft.writer().isNone()) out.int32(draft.writer().digest());
+    if (isKept) out.int32(draft.keepSeconds());
   }
 
   public static Draft readDraft(WireReader in) {
@@ -30,7 +32,8 @@ public final class PublishCodec {
             in.flag() ? in.bytes() : null,
             in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty());
     if (draft.isReset() && in.flag()) draft = draft.allowedToSkip();
-    return in.hasMore() ? draft.by(new Writer(in.int32())) : draft;
+    if (in.hasMore()) draft = draft.by(new Writer(in.int32()));
+    return in.hasMore() ? draft.keptFor(in.int32()) : draft;
   }
 
   public static void write(Outcome outcome, WireWriter out) {

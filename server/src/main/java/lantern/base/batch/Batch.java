@@ -3,11 +3,13 @@ package lantern.base.batch;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import lantern.base.log.Checksum;
 import lantern.base.log.Entry;
 import lantern.base.log.NewerFormat;
+import lantern.base.topic.Keep;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.TopicEvent;
 
@@ -15,16 +17,24 @@ import lantern.base.topic.TopicEvent;
  * A batch entry, parsed. Numbers are unsigned LEB128.
  *
  * <pre>
- * body       = version:1 dictionary series*
+ * body       = version:1 [timeMillis] dictionary series*
  * dictionary = 0 (none) | 1 blob (carried here) | 1 + the position of the entry that carried it
- * series     = topicDigest:16 firstSeq count blob{count}
+ * series     = topicDigest:16 firstSeq count [keepSeconds] blob{count}
  * blob       = (4 * length + 2 * isCompressed + hasKey) [keyDigest:12] bytes:length
  * </pre>
  *
  * A reset is a series of one blob with no bytes. Version 1 had none, and is otherwise the same.
+ *
+ * <p>Only version 3 has {@code timeMillis} and {@code keepSeconds}, and 0 means none. The time is
+ * the leader's wall clock. Keeping applies to the series' last event, which is then uncompressed,
+ * so that it can be read even where the dictionary is gone.
  */
 public final class Batch {
-  static final byte VERSION = 2;
+  static final byte VERSION = 3;
+
+  /** For a batch with nothing that needs a later one. Release 0.5.0 reads it. */
+  static final byte PLAIN_VERSION = 2;
+
   static final int NO_DICTIONARY = 0;
   static final int CARRIES_DICTIONARY = 1;
   static final int HAS_KEY = 1;
@@ -51,6 +61,9 @@ public final class Batch {
   /** An idempotency key, and the number of the event that was stored under it. */
   public record Key(KeyDigest digest, long seq) {}
 
+  /** An event that was published with {@code keep}. */
+  public record KeptEvent(TopicDigest topic, long seq, int seconds, byte[] data) {}
+
   /** Stored bytes: an event's data, or a dictionary. */
   record Blob(byte[] entry, int offset, int length, boolean isCompressed) {}
 
@@ -58,6 +71,7 @@ public final class Batch {
   private final long dictionaryPosition;
   private final Optional<Blob> dictionary;
   private final List<Group> groups;
+  private final List<KeptEvent> kept = new ArrayList<>();
 
   private Batch(Entry entry) {
     this.entry = entry;
@@ -66,6 +80,7 @@ public final class Batch {
     int version = Byte.toUnsignedInt(in.get());
     if (version > VERSION) throw new NewerFormat(entry.position(), "batch version " + version);
     require(version >= 1);
+    if (version > PLAIN_VERSION) number(in);
     long reference = number(in);
     require(reference <= entry.position());
     boolean carries = reference == CARRIES_DICTIONARY;
@@ -77,11 +92,13 @@ public final class Batch {
       var topic = new TopicDigest(in.getLong(), in.getLong());
       long firstSeq = number(in);
       long count = number(in);
+      long keepSeconds = version > PLAIN_VERSION ? number(in) : 0;
       require(firstSeq > 0 && firstSeq < MAX_SEQ && count > 0 && count <= in.remaining());
       for (long seq = firstSeq, end = firstSeq + count; seq < end; seq += groups.getLast().count) {
         groups.add(takeGroup(in, topic, seq, end - seq));
       }
       var last = groups.getLast();
+      if (keepSeconds > 0) kept.add(lastEventOf(last, keepSeconds));
       if (isReset(last))
         groups.add(new Group(topic.resets(), firstSeq, 1, last.offset, last.length));
     }
@@ -110,6 +127,10 @@ public final class Batch {
   /** A reset is there twice: under its topic, and under {@link TopicDigest#resets}. */
   public List<Group> groups() {
     return groups;
+  }
+
+  public List<KeptEvent> kept() {
+    return kept;
   }
 
   public boolean isReset(Group group) {
@@ -163,10 +184,27 @@ public final class Batch {
         (header & IS_COMPRESSED) != 0);
   }
 
+  /** An event's data as an uncompressed blob with no key. */
+  public static byte[] plainBlob(byte[] data) {
+    var out = ByteBuffer.allocate(Integer.BYTES + data.length);
+    putNumber(out, (long) data.length << FLAG_BITS);
+    return Arrays.copyOf(out.put(data).array(), out.position());
+  }
+
   static void putNumber(ByteBuffer out, long value) {
     long rest = value;
     for (; rest > 0x7F; rest >>>= 7) out.put((byte) (rest | 0x80));
     out.put((byte) rest);
+  }
+
+  private KeptEvent lastEventOf(Group group, long keepSeconds) {
+    var in = bytesOf(group);
+    for (int i = 1; i < group.count; i++) skipBlob(in);
+    var blob = blob(in);
+    require(keepSeconds <= Keep.MAX_SECONDS && !blob.isCompressed);
+    require(blob.length > 0 && blob.length <= Keep.MAX_DATA_BYTES);
+    byte[] data = Arrays.copyOfRange(blob.entry, blob.offset, blob.offset + blob.length);
+    return new KeptEvent(group.topic, group.lastSeq(), (int) keepSeconds, data);
   }
 
   private ByteBuffer at(int offset) {

@@ -31,6 +31,7 @@ public final class Packer implements AutoCloseable {
 
   private static final int MAX_FRAMING_BYTES = 64;
   private static final byte[] NONE = {};
+  private static final long NO_TIME = 0;
 
   /**
    * Ends another dictionary's reach, also after that has lapsed, since replicas hold it for longer.
@@ -77,19 +78,22 @@ public final class Packer implements AutoCloseable {
     var alive = committed != null && committed.isAliveAfter(applied) ? committed : null;
     boolean isSpent = committed != null && bytesSinceNamed >= reachBytes;
     byte[] trained = trainer.dictionaryAt(clockMillis).orElse(isSpent ? BLANK : NONE);
-    int maxBytes = MAX_FRAMING_BYTES + trained.length;
+    int maxBytes = 2 * MAX_FRAMING_BYTES + trained.length;
+    boolean keepsAny = false;
     for (var event : events) {
       trainer.see(event.data(), clockMillis);
       maxBytes += MAX_FRAMING_BYTES + event.data().length;
+      keepsAny |= event.keepSeconds() > 0;
     }
-    var out = ByteBuffer.allocate(maxBytes).put(Batch.VERSION);
+    var out = ByteBuffer.allocate(maxBytes).put(keepsAny ? Batch.VERSION : Batch.PLAIN_VERSION);
+    if (keepsAny) Batch.putNumber(out, NO_TIME);
     if (alive != null && !isSpent) {
       Batch.putNumber(out, alive.position() + 1);
       load(alive.bytes());
     } else if (trained.length > 0) {
       Batch.putNumber(out, Batch.CARRIES_DICTIONARY);
       load(NONE);
-      putBlob(out, trained, null);
+      putBlob(out, trained, null, true);
       load(trained);
     } else {
       Batch.putNumber(out, Batch.NO_DICTIONARY);
@@ -97,9 +101,10 @@ public final class Packer implements AutoCloseable {
     }
     for (int start = 0, end = 1; start < events.size(); end++) {
       if (end < events.size() && continues(events.get(end - 1), events.get(end))) continue;
-      putSeries(out, events.subList(start, end));
+      putSeries(out, events.subList(start, end), keepsAny);
       start = end;
     }
+    if (keepsAny) putKeptMark(out, applied.position() + 1);
     bytesSinceNamed += out.position();
     return Arrays.copyOf(out.array(), out.position());
   }
@@ -118,21 +123,31 @@ public final class Packer implements AutoCloseable {
     return event.topic().equals(next.topic()) && !event.isReset() && !next.isReset();
   }
 
-  private void putSeries(ByteBuffer out, List<Numbered> events) {
+  /** A series of one reset, which is not itself kept. */
+  private static void putKeptMark(ByteBuffer out, long seq) {
+    out.putLong(TopicDigest.KEPT_MARK.high()).putLong(TopicDigest.KEPT_MARK.low());
+    Batch.putNumber(out, seq);
+    Batch.putNumber(out, 1);
+    Batch.putNumber(out, 0);
+    out.put(Batch.plainBlob(NONE));
+  }
+
+  private void putSeries(ByteBuffer out, List<Numbered> events, boolean hasKeepField) {
     Topic topic = events.getFirst().topic();
     long seq = events.getFirst().seq();
     out.putLong(topic.digestHigh()).putLong(topic.digestLow());
     Batch.putNumber(out, seq);
     Batch.putNumber(out, events.size());
+    if (hasKeepField) Batch.putNumber(out, events.getLast().keepSeconds());
     for (var event : events) {
       check(event.seq() == seq++, "a batch numbers a topic's events consecutively");
-      putBlob(out, event.data(), event.key());
+      putBlob(out, event.data(), event.key(), event.keepSeconds() == 0);
     }
   }
 
-  private void putBlob(ByteBuffer out, byte[] data, @Nullable KeyDigest key) {
+  private void putBlob(ByteBuffer out, byte[] data, @Nullable KeyDigest key, boolean mayCompress) {
     check(data.length <= Batch.MAX_DATA_BYTES, "oversized data is refused before it is numbered");
-    int length = compress(data);
+    int length = mayCompress ? compress(data) : data.length;
     boolean isCompressed = length < data.length;
     if (!isCompressed) length = data.length;
     int flags = (isCompressed ? Batch.IS_COMPRESSED : 0) | (key == null ? 0 : Batch.HAS_KEY);

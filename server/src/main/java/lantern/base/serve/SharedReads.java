@@ -245,6 +245,7 @@ final class SharedReads {
     long offset = reader.read.after().seq() - read.after().seq();
     boolean isVouchedFor = !read.underWay() && nanosBetween(read, reader.read) < VOUCH_NANOS;
     return offset >= 0
+        && read.takesKept() == reader.read.takesKept()
         && offset < events
         && reader.read.after().epoch().equals(read.after().epoch())
         && (reader.read.underWay() || isVouchedFor);
@@ -253,6 +254,7 @@ final class SharedReads {
   /** A later cursor, an earlier arrival or a replay under way may escape another's reset. */
   private static boolean faresNoBetter(Read read, Read reset) {
     return read.after().equals(reset.after())
+        && read.takesKept() == reset.takesKept()
         && (reset.underWay() || (!read.underWay() && nanosBetween(reset, read) >= 0));
   }
 

@@ -68,6 +68,7 @@ public interface Topics {
    * @param underWay this continues a replay, which may finish on events that have just expired
    * @param arrivedNanos when the client brought the cursor, if that was before now. It has expired
    *     only if it had then, so no wait or retry ages it.
+   * @param takesKept this is for a watcher, who may be given a kept value that has expired
    */
   record Read(
       Topic topic,
@@ -76,7 +77,19 @@ public interface Topics {
       int maxBytes,
       boolean underWay,
       Asker asker,
-      OptionalLong arrivedNanos) {
+      OptionalLong arrivedNanos,
+      boolean takesKept) {
+    public Read(
+        Topic topic,
+        Cursor after,
+        int maxEvents,
+        int maxBytes,
+        boolean underWay,
+        Asker asker,
+        OptionalLong arrivedNanos) {
+      this(topic, after, maxEvents, maxBytes, underWay, asker, arrivedNanos, false);
+    }
+
     public Read(
         Topic topic, Cursor after, int maxEvents, int maxBytes, boolean underWay, Asker asker) {
       this(topic, after, maxEvents, maxBytes, underWay, asker, OptionalLong.empty());
@@ -87,11 +100,16 @@ public interface Topics {
     }
 
     public Read withLimits(int events, int bytes) {
-      return new Read(topic, after, events, bytes, underWay, asker, arrivedNanos);
+      return new Read(topic, after, events, bytes, underWay, asker, arrivedNanos, takesKept);
     }
 
     public Read arrivedAt(long nanos) {
-      return new Read(topic, after, maxEvents, maxBytes, underWay, asker, OptionalLong.of(nanos));
+      return new Read(
+          topic, after, maxEvents, maxBytes, underWay, asker, OptionalLong.of(nanos), takesKept);
+    }
+
+    public Read takingKept() {
+      return new Read(topic, after, maxEvents, maxBytes, underWay, asker, arrivedNanos, true);
     }
 
     /**

@@ -83,7 +83,8 @@ public sealed interface SliceRequest extends SliceMessage {
       int user,
       int connection,
       boolean isUrgent,
-      OptionalLong arrivedNanos)
+      OptionalLong arrivedNanos,
+      boolean takesKept)
       implements DeferredRequest {
     public Read(long id, Topics.Read read, boolean isUrgent) {
       this(
@@ -96,14 +97,17 @@ public sealed interface SliceRequest extends SliceMessage {
           read.asker().user().hashCode(),
           read.asker().connection().hashCode(),
           isUrgent,
-          read.arrivedNanos());
+          read.arrivedNanos(),
+          read.takesKept());
     }
 
     public Optional<Topics.Read> parse() {
       var asker = new Topics.Asker(user, connection);
       return Topic.parse(topic)
           .map(
-              it -> new Topics.Read(it, after, maxEvents, maxBytes, underWay, asker, arrivedNanos));
+              it ->
+                  new Topics.Read(
+                      it, after, maxEvents, maxBytes, underWay, asker, arrivedNanos, takesKept));
     }
   }
 
@@ -146,6 +150,7 @@ public sealed interface SliceRequest extends SliceMessage {
         out.number(read.maxEvents).number(read.maxBytes).flag(read.underWay);
         out.int32(read.user).int32(read.connection).flag(read.isUrgent);
         read.arrivedNanos.ifPresent(out::int64);
+        if (read.takesKept && read.arrivedNanos.isPresent()) out.flag(true);
       }
       case Publish(long id, long askedAtNanos, List<Draft> drafts) ->
           out.number(6)
@@ -249,6 +254,7 @@ public sealed interface SliceRequest extends SliceMessage {
         in.int32(),
         in.int32(),
         in.flag(),
-        in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty());
+        in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
+        in.hasMore() && in.flag());
   }
 }

@@ -2,8 +2,10 @@ package lantern.storage.index;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.base.batch.Batch;
 import lantern.base.batch.Dictionary;
+import lantern.base.batch.TopicDigest;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
@@ -26,12 +28,16 @@ record FoundIndex(History history, long checkpointedThrough) {
     var heads = checkpoint.heads();
     long expiredThrough = committed.map(Entry::expiredThrough).orElse(0L);
     var runs = laneFiles.newRuns();
+    var sawKeptMark = new AtomicBoolean();
     var runsEnd =
         runs.restore(
             Math.max(log.firstPosition(), Math.min(checkpoint.fromPosition(), expiredThrough) + 1),
             checkpoint.fromPosition(),
-            group ->
-                heads.recent.raise(group.topic().high(), group.topic().low(), group.lastSeq()));
+            group -> {
+              heads.recent.raise(group.topic().high(), group.topic().low(), group.lastSeq());
+              heads.kept.dropIfReplaced(group);
+              if (group.topic().equals(TopicDigest.KEPT_MARK)) sawKeptMark.set(true);
+            });
 
     // Entries are applied again from early enough to check each mark, and to find every key.
     long runsThrough = runsEnd.map(LogId::position).orElse(0L);
@@ -50,6 +56,8 @@ record FoundIndex(History history, long checkpointedThrough) {
     if (committed.isPresent() && lacksEpochMarks(laneFiles, checkpoint, committed.get())) {
       from = Math.min(from, checkpoint.fromPosition());
     }
+    // Runs hold no data, so only the log has the values that were kept since the checkpoint.
+    if (sawKeptMark.get()) from = Math.min(from, checkpoint.fromPosition());
     long headsThrough = Math.max(runsThrough, checkpoint.fromPosition());
     var history =
         new History(heads, headsThrough, runs, keys, Math.max(from, log.firstPosition()) - 1);

@@ -27,21 +27,32 @@ final class HeadsReader {
 
   /** False if the piece is malformed or out of turn. */
   boolean add(byte[] piece) {
-    int headsBytes = piece.length - HeadsWriter.HEADER_BYTES;
-    if (finished.isPresent()
-        || heads.isClosed()
-        || headsBytes < 0
-        || headsBytes % HeadsWriter.HEAD_BYTES != 0) {
+    if (finished.isPresent() || heads.isClosed() || piece.length < HeadsWriter.HEADER_BYTES) {
       return false;
     }
     var in = ByteBuffer.wrap(piece);
-    if (in.getInt() != HeadsWriter.checksum(piece) || in.get() != HeadsWriter.VERSION) return false;
+    if (in.getInt() != HeadsWriter.checksum(piece)) return false;
+    byte version = in.get();
     boolean isLast = in.get() != 0;
     if (in.getInt() != nextPiece) return false;
     long recentTopics = in.getLong();
     if (nextPiece == 0) heads.recent.expect(Math.min(recentTopics, maxExpected));
     long fromPosition = in.getLong();
     var mark = new LogId(new Epoch(in.getLong()), in.getLong(), in.getLong());
+    boolean isSound =
+        switch (version) {
+          case HeadsWriter.VERSION -> addHeads(in);
+          case HeadsWriter.KEPT_VERSION -> heads.kept.addAll(in);
+          default -> false;
+        };
+    if (!isSound) return false;
+    nextPiece++;
+    if (isLast) finished = Optional.of(new Copy(heads, fromPosition, mark));
+    return true;
+  }
+
+  private boolean addHeads(ByteBuffer in) {
+    if (in.remaining() % HeadsWriter.HEAD_BYTES != 0) return false;
     while (in.hasRemaining()) {
       long high = in.getLong();
       long low = in.getLong();
@@ -49,8 +60,6 @@ final class HeadsReader {
       if (seq <= 0) return false;
       heads.recent.raise(high, low, seq);
     }
-    nextPiece++;
-    if (isLast) finished = Optional.of(new Copy(heads, fromPosition, mark));
     return true;
   }
 

@@ -3,11 +3,14 @@ package lantern.storage.index;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import lantern.base.batch.TopicDigest;
 import lantern.base.log.Checksum;
 import lantern.base.log.LogId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies heads in pieces while they go on changing, for another replica or a checkpoint.
@@ -17,9 +20,11 @@ import lantern.base.log.LogId;
  * </pre>
  *
  * The copy has every event through position {@code from}, and none after the last piece's mark.
+ * Pieces of version 3 come first, and hold rows of {@link KeptValues} in place of heads.
  */
 final class HeadsWriter {
   static final byte VERSION = 1;
+  static final byte KEPT_VERSION = 3;
   static final int HEADER_BYTES = 50;
   static final int HEAD_BYTES = DigestTable.SLOT_WORDS * Long.BYTES;
   static final int MAX_PIECE_BYTES = 256 << 10;
@@ -32,6 +37,7 @@ final class HeadsWriter {
   private final long fromPosition;
   private final Supplier<Optional<LogId>> newestMark;
   private LongBuffer unsent = LongBuffer.allocate(0);
+  private @Nullable Iterator<TopicDigest> unsentKept;
   private int nextSlice;
   private int nextPiece;
   private boolean isDone;
@@ -88,15 +94,31 @@ final class HeadsWriter {
   }
 
   private byte[] nextPiece() {
-    var words =
-        LongBuffer.allocate(Math.clamp(heads.size(), 1, MAX_HEADS) * DigestTable.SLOT_WORDS);
+    if (unsentKept == null) unsentKept = heads.kept.topics().iterator();
+    boolean isKept = unsentKept.hasNext();
+    var body = isKept ? nextKept(unsentKept) : nextHeads();
+    byte version = isKept ? KEPT_VERSION : VERSION;
+    return newestMark.get().map(mark -> piece(version, body, mark)).orElse(new byte[0]);
+  }
+
+  private ByteBuffer nextKept(Iterator<TopicDigest> topics) {
+    var rows = ByteBuffer.allocate(MAX_PIECE_BYTES - HEADER_BYTES);
+    while (topics.hasNext() && rows.remaining() >= KeptValues.MAX_ROW_BYTES) {
+      heads.kept.copy(topics.next(), rows);
+    }
+    return rows.flip();
+  }
+
+  private ByteBuffer nextHeads() {
+    var body = ByteBuffer.allocate(Math.clamp(heads.size(), 1, MAX_HEADS) * HEAD_BYTES);
+    var words = body.asLongBuffer();
     while (words.hasRemaining() && hasUnsent()) {
       int length = Math.min(words.remaining(), unsent.remaining());
       words.put(unsent.slice().limit(length));
       unsent.position(unsent.position() + length);
     }
     isDone = !hasUnsent();
-    return newestMark.get().map(mark -> piece(words.flip(), isDone, mark)).orElse(new byte[0]);
+    return body.limit(words.position() * Long.BYTES);
   }
 
   private boolean hasUnsent() {
@@ -106,12 +128,12 @@ final class HeadsWriter {
     return unsent.hasRemaining();
   }
 
-  private byte[] piece(LongBuffer words, boolean isLast, LogId mark) {
-    var out = ByteBuffer.allocate(HEADER_BYTES + words.remaining() * Long.BYTES);
-    out.putInt(0).put(VERSION).put((byte) (isLast ? 1 : 0)).putInt(nextPiece++);
+  private byte[] piece(byte version, ByteBuffer body, LogId mark) {
+    var out = ByteBuffer.allocate(HEADER_BYTES + body.remaining());
+    out.putInt(0).put(version).put((byte) (isDone ? 1 : 0)).putInt(nextPiece++);
     out.putLong(heads.recent.size()).putLong(fromPosition);
     out.putLong(mark.epoch().value()).putLong(mark.position()).putLong(mark.chain());
-    out.asLongBuffer().put(words);
+    out.put(body);
     return out.putInt(0, checksum(out.array())).array();
   }
 }

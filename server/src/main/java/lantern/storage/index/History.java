@@ -144,6 +144,7 @@ final class History implements AutoCloseable {
       condemn(Flaw.WRONG_NUMBERS);
       return false;
     }
+    if (batch != null) heads.kept.apply(batch, entry.clockMillis());
     expected.removeIf(mark -> mark.position() == entry.position());
     if (keys != null) keys.advanceTo(entry.clockMillis());
     if (batch != null && keys != null) keys.rememberAll(batch.keys());
@@ -261,7 +262,14 @@ final class History implements AutoCloseable {
         long goneThrough = Math.max(heardExpiry.throughPositionIn(last), lostThrough);
         long expiredThrough = Math.max(last.expiredThrough(), goneThrough);
         var view =
-            new View(at, reset.getAsLong(), expiredThrough, goneThrough, last.clockMillis(), runs);
+            new View(
+                at,
+                reset.getAsLong(),
+                expiredThrough,
+                goneThrough,
+                last.clockMillis(),
+                runs,
+                heads.kept::dataOf);
         action.accept(view);
         return Optional.of(view);
       }
@@ -306,10 +314,15 @@ final class History implements AutoCloseable {
       boolean follows =
           old == group.firstSeq() - 1 || (batch.isReset(group) && old < group.firstSeq());
       boolean mayBeOnDisk = old == 0 && !heads.files().isEmpty();
-      if (areExact && !follows && !mayBeOnDisk) return false;
+      if (areExact && !follows && !mayBeOnDisk && !isKeptMark(group)) return false;
     }
     postingsApplied = postingsApplied() + groups.size();
     return true;
+  }
+
+  /** Its numbers mean nothing, and may repeat. */
+  private static boolean isKeptMark(Batch.Group group) {
+    return group.topic().high() == TopicDigest.KEPT_MARK.high();
   }
 
   private synchronized Optional<LogId> newestMark() {

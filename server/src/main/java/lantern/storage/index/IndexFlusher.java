@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import lantern.base.batch.TopicDigest;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one lane's files in step with its history. One background thread drives all of them. */
@@ -41,6 +42,10 @@ final class IndexFlusher {
 
   private boolean isFailing;
 
+  // What KeptValues.removals was as each of the two checkpoints began.
+  private long newerRemovals;
+  private long olderRemovals;
+
   /** The process that wrote the checkpoint may have died before its name was synced. */
   private volatile boolean isAdoptedUnsynced;
 
@@ -52,6 +57,8 @@ final class IndexFlusher {
   void adopt(FoundIndex found) {
     kept = found.history();
     isAdoptedUnsynced = true;
+    boolean hasEverKept = kept.heads.peek(TopicDigest.KEPT_MARK).orElse(1) > 0;
+    if (hasEverKept) olderRemovals = newerRemovals = -1;
     saved =
         new Saved(
             found.history(), found.checkpointedThrough(), 0, 0, found.history().heads.fileIds());
@@ -127,6 +134,7 @@ final class IndexFlusher {
     }
     kept = history;
     saved = null;
+    olderRemovals = newerRemovals = 0;
     swept = null;
   }
 
@@ -148,7 +156,11 @@ final class IndexFlusher {
     long lostThrough = Math.min(history.lostThrough, history.appliedThrough());
     if (lostThrough > newest.throughPosition) return true;
     var last = history.last();
-    long topics = history.heads.recent.size();
+    boolean holdsRemovedValues = olderRemovals != history.heads.kept.removals();
+    if (holdsRemovedValues && last.clockMillis() - newest.clockMillis >= MAX_MILLIS_BEFORE_TRIM)
+      return true;
+    long topics =
+        history.heads.recent.size() + history.heads.kept.costBytes() / HeadsWriter.HEAD_BYTES;
     boolean holdsBackTrimming = history.expiredThrough(last) > newest.throughPosition;
     // The lane's clock stands still while it takes no entries, so a rest would never end.
     if (holdsBackTrimming && !laneFiles.log().hasRoom()) return true;
@@ -168,6 +180,10 @@ final class IndexFlusher {
             history.postingsApplied(),
             history.last().clockMillis(),
             history.heads.fileIds());
-    if (checkpoints.write(next.files, history.copyRecentHeads())) saved = next;
+    long removals = history.heads.kept.removals();
+    if (!checkpoints.write(next.files, history.copyRecentHeads())) return;
+    saved = next;
+    olderRemovals = newerRemovals;
+    newerRemovals = removals;
   }
 }

@@ -310,6 +310,16 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   @Override
+  public long keptBytes() {
+    return history.heads.kept.costBytes();
+  }
+
+  @Override
+  public int keptBytes(Topic topic) {
+    return history.heads.kept.costBytes(TopicDigest.of(topic));
+  }
+
+  @Override
   public byte[] encode(List<Numbered> events) {
     if (packer == null) packer = new Packer(shared.background, shared.dictionaryReachBytes);
     byte[] body = packer.pack(events, applier.dictionary(), history.last());
@@ -354,6 +364,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     var current = history;
     laneFiles.resize(current);
     current.heads.retryFailedReads();
+    current.heads.kept.expire(current.last().clockMillis());
     if (current.flaw() == null) flusher.tick(current);
     else shared.wakeCore.run();
     transfers.forgetAbandoned();

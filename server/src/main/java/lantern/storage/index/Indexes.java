@@ -232,16 +232,19 @@ public final class Indexes implements AutoCloseable {
   public IndexReport report() {
     long heads = 0;
     long keys = 0;
+    long keptBytes = 0;
     long bytes = 0;
     for (var lane : lanes.values()) {
       var history = lane.history();
       heads += history.heads.size() - history.epochMarks.ofLane();
       bytes += history.heads.recent.sizeBytes();
+      keptBytes += history.heads.kept.costBytes();
       if (history.keys == null) continue;
       keys += history.keys.size();
       bytes += history.keys.sizeBytes();
     }
-    return new IndexReport(heads, keys, bytes, replayer.waitingReads(), replayer.bytesRead());
+    return new IndexReport(
+        heads, keys, bytes, keptBytes, replayer.waitingReads(), replayer.bytesRead());
   }
 
   /** Call it once the core has stopped, and before the disk is closed. */

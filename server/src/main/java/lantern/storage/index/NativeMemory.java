@@ -7,6 +7,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 
 /**
  * The C allocator. An arena will not do for tables that grow in thousands of small steps: closing a
@@ -49,6 +50,11 @@ final class NativeMemory {
 
   static void store(long address, long value) {
     ALL.set(JAVA_LONG_UNALIGNED, address, value);
+  }
+
+  /** Good until that memory is freed. */
+  static ByteBuffer view(long address, int bytes) {
+    return ALL.asSlice(address, bytes).asByteBuffer();
   }
 
   private static MethodHandle link(String name, FunctionDescriptor signature) {

@@ -36,6 +36,9 @@ final class TopicHeads implements AutoCloseable {
   /** A topic leaves it only after its file is listed, so readers look here first. */
   final DigestTable recent = DigestTable.permanent();
 
+  /** They are here so that they go wherever the heads go. */
+  final KeptValues kept = new KeptValues();
+
   private volatile OnDisk onDisk = new OnDisk(List.of());
   private volatile boolean isDamaged;
   private volatile boolean isClosed;
@@ -157,6 +160,7 @@ final class TopicHeads implements AutoCloseable {
     setFiles(List.of());
     isClosed = true;
     recent.close();
+    kept.close();
   }
 
   /** Empty if the files were merged away meanwhile. */

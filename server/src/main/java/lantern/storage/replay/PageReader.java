@@ -64,7 +64,8 @@ final class PageReader implements AutoCloseable {
           || (!pages.isEmpty() && !pages.getFirst().view.runs().equals(view.get().runs()))) {
         left.add(read);
       } else {
-        pages.add(new OpenPage(read, view.get()));
+        read.keptValue(view.get())
+            .ifPresentOrElse(read::answer, () -> pages.add(new OpenPage(read, view.get())));
       }
     }
     if (!pages.isEmpty()) fill(pages, fetcher, hasRoom, left);

@@ -1,6 +1,8 @@
 package lantern.storage.replay;
 
+import lantern.base.batch.TopicDigest;
 import lantern.base.topic.Cursor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A topic and its lane at one moment.
@@ -17,7 +19,13 @@ public record View(
     long expiredThrough,
     long lostThrough,
     long clockMillis,
-    Runs runs) {
+    Runs runs,
+    KeptData kept) {
+  /** The lane's kept values, as they are when asked. */
+  public interface KeptData {
+    byte @Nullable [] of(TopicDigest topic, long seq, long clockMillis);
+  }
+
   /** {@link #expiredThrough} for a cursor that arrived earlier. */
   long expiredThroughAt(long nanos) {
     return Math.clamp(runs.timeline().expiredThroughAt(nanos), lostThrough, expiredThrough);

@@ -1,9 +1,13 @@
 package lantern.storage.replay;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import lantern.base.batch.Batch;
+import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics.Answer;
 import lantern.base.topic.Topics.Page;
 import lantern.base.topic.Topics.Read;
@@ -33,6 +37,22 @@ record WaitingRead(
   static Optional<Page> answerWithoutEvents(Read read, Optional<View> view) {
     if (view.isEmpty()) return Optional.of(new Page.Unavailable());
     return read.answerWithoutEvents(view.get().head(), view.get().resetSeq());
+  }
+
+  /** The answer, if it is for a watcher and the log need not be searched. */
+  Optional<Answer> keptValue(View view) {
+    if (!read.takesKept()) return Optional.empty();
+    long seq = read.after().seq() + 1;
+    byte[] data = view.kept().of(TopicDigest.of(read.topic()), seq, view.clockMillis());
+    if (data == null) {
+      // A history that has just been replaced has forgotten its values.
+      return view.runs().isRetired() ? Optional.of(new Page.Unavailable()) : Optional.empty();
+    }
+    return Optional.of(
+        account.isPacked
+            ? new Page.Packed(
+                seq, List.of(new Page.Part(null, 1, Batch.plainBlob(data))), view.head())
+            : new Page.Events(List.of(new TopicEvent(read.topic(), seq, data)), view.head()));
   }
 
   /** The most events that its page may have. */

@@ -155,7 +155,7 @@ final class BatchTest {
   @Test
   void aLaterVersionIsNotTakenForAMalformedBatch() {
     byte[] body = pack(edits(1), null, 0).body();
-    body[0]++;
+    body[0] = Batch.VERSION + 1;
     assertThrows(NewerFormat.class, () -> Batch.parse(entryOf(body, 0)));
   }
 

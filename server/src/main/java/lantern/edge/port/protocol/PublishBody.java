@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import lantern.base.admission.Draft;
+import lantern.base.config.Notation;
+import lantern.base.topic.Keep;
 import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Writer;
 import lantern.edge.delivery.ErrorCode;
@@ -50,6 +52,7 @@ public record PublishBody(List<Draft> drafts, boolean isArray) {
     var seq = OptionalLong.empty();
     boolean reset = false;
     var writer = Writer.NONE;
+    int keepSeconds = 0;
     for (String name; (name = json.nextMember()) != null; ) {
       boolean repeated = false;
       switch (name) {
@@ -77,17 +80,22 @@ public record PublishBody(List<Draft> drafts, boolean isArray) {
           repeated = !writer.isNone();
           if (!json.takeNull()) writer = Writer.of(label("writer", json.string("writer")));
         }
+        case "keep" -> {
+          repeated = keepSeconds > 0;
+          if (!json.takeNull()) keepSeconds = keepSeconds(json);
+        }
         // A misspelt key or seq would make a retry store the event twice.
         default ->
             throw Refusal.badRequest(
                 "unknown field "
                     + quoted(name)
-                    + "; an event has topic, data, key, seq, writer and reset");
+                    + "; an event has topic, data, key, seq, keep, writer and reset");
       }
       if (repeated) throw Refusal.badRequest("an event has " + name + " twice");
     }
     if (reset && topic != null) {
       if (data != null) throw Refusal.badRequest("a reset has no data");
+      if (keepSeconds > 0) throw Refusal.badRequest("a reset has no value to keep");
       if (seq.orElse(0) > Draft.MAX_RESET_SEQ)
         throw Refusal.badRequest("a reset's seq is at most 2^48");
       return Draft.reset(names.resolve(topic), key, seq).by(writer);
@@ -99,7 +107,20 @@ public record PublishBody(List<Draft> drafts, boolean isArray) {
     if (writer.equals(Writer.ANYONE)) {
       throw Refusal.badRequest("the writer * frees a topic, which only a reset can do");
     }
-    return new Draft(names.resolve(topic), data, key, seq, false, writer);
+    if (keepSeconds > 0 && data.length > Keep.MAX_DATA_BYTES) {
+      throw new Refusal(ErrorCode.TOO_LARGE, "with keep, data is at most 4 KiB");
+    }
+    return new Draft(names.resolve(topic), data, key, seq, false, writer, keepSeconds);
+  }
+
+  private static int keepSeconds(JsonReader json) throws Refusal {
+    try {
+      long seconds = Math.ceilDiv(Notation.duration(json.string("keep")).toMillis(), 1000);
+      if (seconds > 0 && seconds <= Keep.MAX_SECONDS) return (int) seconds;
+    } catch (IllegalArgumentException notADuration) {
+      // It gets the same advice as one that is too long.
+    }
+    throw Refusal.badRequest("keep is a time of up to 30 days, such as \"90s\", \"12h\" or \"7d\"");
   }
 
   private static String quoted(String name) {
