@@ -5,15 +5,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
+import lantern.base.topic.Keep;
 import lantern.base.topic.Topic;
 
 /** The publishers of a world. */
 public final class Author {
+  /** Starts the data of each event that is kept, which is for longer than any run lasts. */
+  static final String KEPT = "kept value ";
+
   private final World world;
   private long attempts;
   private long keys;
@@ -25,6 +30,9 @@ public final class Author {
   /** Whether some of its publishes are resets, and some topics have owners. */
   public boolean resets;
 
+  /** Whether some of its publishes are kept values. */
+  public boolean keeps;
+
   Author(World world) {
     this.world = world;
   }
@@ -35,6 +43,12 @@ public final class Author {
 
   public Draft draft(Topic topic, String key, OptionalLong seq) {
     return new Draft(topic, data().getBytes(UTF_8), key == null ? null : key.getBytes(UTF_8), seq);
+  }
+
+  public Draft kept(Topic topic) {
+    byte[] data = (KEPT + data()).getBytes(UTF_8);
+    data = Arrays.copyOf(data, Math.min(data.length, Keep.MAX_DATA_BYTES));
+    return new Draft(topic, data, null, OptionalLong.empty()).keptFor(Keep.MAX_SECONDS);
   }
 
   /** An event that takes so many bytes even when it is compressed. */
@@ -114,6 +128,7 @@ public final class Author {
               : OptionalLong.empty();
       boolean isReset = resets && random.nextInt(30) == 0;
       drafts.add(isReset ? reset(topic, seq) : draft(topic, key, seq));
+      if (keeps && random.nextInt(4) == 0) drafts.add(kept(topic));
     }
     insist(drafts, 3);
     world.time.after((long) (meanGapNanos * random.nextExponential()), () -> write(meanGapNanos));

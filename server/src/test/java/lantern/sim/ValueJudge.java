@@ -21,6 +21,11 @@ final class ValueJudge {
                 : !judge.isEarlier(topic, at.epoch(), held.epoch())),
         "a watcher's numbers only rise");
     var truth = judge.truth(topic, at.epoch());
+    if (sent instanceof Frame.NoValue none && none.reason() == Frame.Absence.EXPIRED) {
+      Judge.require(
+          !truth.event(topic, at.seq()).data().startsWith(Author.KEPT),
+          "a watcher gets a kept value after it has expired");
+    }
     switch (sent) {
       case Frame.Value value ->
           Judge.require(

@@ -45,7 +45,8 @@ public final class LatestValues {
   /** The read that finds the value at a head, which must not be 0. */
   public static Topics.Read readOf(Topic topic, Cursor head, Topics.Asker asker) {
     var before = new Cursor(head.epoch(), head.seq() - 1);
-    return new Topics.Read(topic, before, 1, Subscription.PAGE_MIN_BYTES, false, asker);
+    return new Topics.Read(topic, before, 1, Subscription.PAGE_MIN_BYTES, false, asker)
+        .takingKept();
   }
 
   /** What such a read has found. Null if it failed, or found nothing and the head has moved. */

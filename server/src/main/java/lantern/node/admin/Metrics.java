@@ -151,6 +151,7 @@ final class Metrics {
     var index = now.index();
     out.gauge("topics", "Topics whose last number it keeps.", index.topics());
     out.gauge("publish_keys", "Keys remembered for safe retries.", index.keys());
+    out.gauge("kept_bytes", "Kept values, as they count against their limit.", index.keptBytes());
     out.gauge("index_bytes", "Memory outside the heap for topics and keys.", index.tableBytes());
     out.gauge("replay_reads_waiting", "Reads of old events that wait.", index.replayReadsWaiting());
     out.counter("replay_read_bytes", "Bytes of the log read for replay.", index.replayBytesRead());

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import lantern.base.config.ConfigException;
+import lantern.base.config.Notation;
 import lantern.client.Event;
 import lantern.client.PublishException;
 import lantern.client.Publisher;
@@ -55,6 +56,12 @@ final class PublishCommand implements Callable<Integer> {
   @Option(names = "--seq", paramLabel = "N", description = "Store it only as this number.")
   private @Nullable Long seq;
 
+  @Option(
+      names = "--keep",
+      paramLabel = "TIME",
+      description = "Give it to watchers for this long, such as 7d, even once it has expired.")
+  private @Nullable String keep;
+
   @Option(names = "--reset", description = "Send no data, and tell the topic's viewers to reload.")
   private boolean reset;
 
@@ -74,21 +81,31 @@ final class PublishCommand implements Callable<Integer> {
     if (!reset && json == null && (key != null || seq != null)) {
       throw new ConfigException("--key and --seq are for one event, given as an argument");
     }
+    if (reset && keep != null) throw new ConfigException("--reset has no value to keep");
+    Duration keepFor = keepFor();
     try (var publisher = client.publisher().timeout(RETRY_FOR).build()) {
       boolean stored;
       if (reset) stored = store(() -> publisher.reset(topic, key, seq, writer));
       else if (json instanceof String data)
-        stored = store(() -> publisher.publish(new Event(topic, data, key, seq, writer)));
-      else stored = storeInput(publisher);
+        stored = store(() -> publisher.publish(new Event(topic, data, key, seq, writer, keepFor)));
+      else stored = storeInput(publisher, keepFor);
       return stored ? 0 : 1;
     }
   }
 
+  private @Nullable Duration keepFor() {
+    try {
+      return keep == null ? null : Notation.duration(keep);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--keep: " + e.getMessage());
+    }
+  }
+
   /** One at a time, so that nothing is stored after an event that failed. */
-  private boolean storeInput(Publisher publisher) throws IOException {
+  private boolean storeInput(Publisher publisher, @Nullable Duration keepFor) throws IOException {
     var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
     for (String line; (line = lines.readLine()) != null; ) {
-      var event = new Event(topic, line, null, null, writer);
+      var event = new Event(topic, line, null, null, writer, keepFor);
       if (!line.isBlank() && !store(() -> publisher.publish(event))) return false;
     }
     return true;

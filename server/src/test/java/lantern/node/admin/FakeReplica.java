@@ -88,7 +88,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 () -> clients,
                 () ->
                     new DiskReport(1, 2, new Histogram().snapshot(), 0, false, 0, 0, GuardState.ON),
-                () -> new IndexReport(1, 2, 3, 4, 5),
+                () -> new IndexReport(0, 1, 2, 3, 4, 5),
                 () -> new NetworkReport(Map.of(), List.of(), List.of(), List.of()),
                 List::of,
                 List::of,
