@@ -102,8 +102,18 @@ public interface LaneIndex {
   /** The heads that the replica has in memory, in all lanes. */
   Usage topics();
 
+  /** What the lane's kept values count as. */
+  long keptBytes();
+
+  /** What that topic's kept value counts as, or 0. For work being prepared. */
+  int keptBytes(Topic topic);
+
   /** An event that has been given its number. With no data it is a reset, which may skip some. */
-  record Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data) {
+  record Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data, int keepSeconds) {
+    public Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data) {
+      this(topic, seq, key, data, 0);
+    }
+
     public boolean isReset() {
       return data.length == 0;
     }

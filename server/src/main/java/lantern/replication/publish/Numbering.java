@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Numbers the events of one entry, on a worker. */
 final class Numbering {
   /** What a lane's leader may refuse a topic by. */
-  record Limits(TopicThrottle throttle, Rations keys, Rations topics) {}
+  record Limits(TopicThrottle throttle, Rations keys, Rations topics, Rations keptBytes) {}
 
   /**
    * An entry's body, and the answers that become true if it commits.
@@ -54,6 +54,9 @@ final class Numbering {
 
     /** Null until it has been read. */
     @Nullable Ownership ownership;
+
+    /** What its last event in the batch counts as among kept values. */
+    int keptBytes;
 
     /** Its drafts in the proposal being numbered. */
     @Nullable Slot first;
@@ -145,6 +148,7 @@ final class Numbering {
     long seq = head;
     int newBytes = 0;
     int newKeys = 0;
+    int keptBytes = 0;
     Outcome failure = limits.throttle.refusal(topic).orElse(null);
     boolean isClaim = before.stored() == 0 && !first.draft.writer().isNone();
     if ((head == 0 || isClaim) && !limits.topics.admits(topic)) failure = Refused.TOO_MANY_TOPICS;
@@ -157,7 +161,8 @@ final class Numbering {
         if (failure == null && !ownership.admits(draft)) failure = new Outcome.Owned(head);
         if (failure == null && skips && !draft.maySkip()) failure = Refused.MAY_NOT_SKIP;
         if (failure == null && draft.seq().orElse(seq) != seq) failure = new Outcome.WrongSeq(head);
-        events.add(new Numbered(topic, seq, slot.key, draft.data()));
+        events.add(new Numbered(topic, seq, slot.key, draft.data(), draft.keepSeconds()));
+        keptBytes = draft.keptBytes();
         ownership = ownership.after(draft);
         newBytes += draft.sizeBytes();
         if (slot.key != null && keysInBatch.put(slot.key, seq) == null) newKeys++;
@@ -167,6 +172,13 @@ final class Numbering {
     }
     if (failure == null && newKeys > 0 && !limits.keys.admits(topic))
       failure = Refused.TOO_MANY_KEYS;
+    // A value that replaces one as large takes no more room, so it is stored however full that is.
+    int moreKeptBytes =
+        keptBytes == 0
+            ? 0
+            : keptBytes - (earlierEvents > 0 ? series.keptBytes : index.keptBytes(topic));
+    if (failure == null && moreKeptBytes > 0 && !limits.keptBytes.admits(topic))
+      failure = Refused.TOO_MANY_KEPT_VALUES;
     if (failure instanceof Outcome.WrongSeq) ownership = before.afterWrongSeq(first.draft);
     else if (failure != null) ownership = before;
     if (isClaim && !ownership.equals(before)) limits.topics.charge(topic, Ownership.HEADS);
@@ -174,6 +186,8 @@ final class Numbering {
     if (failure == null) {
       limits.throttle.charge(topic, newBytes);
       limits.keys.charge(topic, newKeys);
+      limits.keptBytes.charge(topic, moreKeptBytes);
+      if (seq > head) series.keptBytes = keptBytes;
       if (head == 0) limits.topics.charge(topic, 1);
       return;
     }

@@ -15,6 +15,8 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneIndex.Prepared;
 import lantern.base.log.Room;
+import lantern.base.meter.Usage;
+import lantern.base.topic.Keep;
 import lantern.replication.consensus.Appender;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +73,12 @@ final class Sequencer {
         new Numbering.Limits(
             new TopicThrottle(),
             new Rations(lane.index()::keys, homeLanes, nowNanos),
-            new Rations(lane.index()::topics, homeLanes, nowNanos));
+            new Rations(lane.index()::topics, homeLanes, nowNanos),
+            new Rations(
+                () ->
+                    new Usage("kept_values", lane.index().keptBytes(), Keep.HOME_BYTES / homeLanes),
+                1,
+                nowNanos));
   }
 
   void add(Proposal proposal) {
@@ -151,6 +158,7 @@ final class Sequencer {
     limits.throttle().update(appender.room(), backlogged, nowNanos);
     limits.keys().update(nowNanos);
     limits.topics().update(nowNanos);
+    limits.keptBytes().update(nowNanos);
     var places =
         waiting.take(BATCH_BYTES, nowNanos < sharedUntilNanos ? projectBatchBytes : BATCH_BYTES);
     if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
