@@ -122,7 +122,7 @@ public final class PublishReplies {
           failed(
               about(topic, json),
               ErrorCode.NOT_READY,
-              "not stored: a writer can be named once every listed replica and every gateway runs"
+              "not stored: a writer can be named, or a value kept, once every listed replica and every gateway runs"
                   + " Lantern 0.6.0 or later. See `lantern status`, and after an upgrade run"
                   + " `lantern upgrade finish`");
       case Outcome.Refused.OVERLOADED -> shed(json, topic, Refusals.CAPACITY, PAST_CAPACITY);
@@ -131,6 +131,12 @@ public final class PublishReplies {
           shed(json, topic, "topics_in_memory", "new topics come faster than disks take them");
       case Outcome.Refused.TOO_MANY_KEYS ->
           shed(json, topic, "keys", "this project has used its share of the memory for keys");
+      case Outcome.Refused.TOO_MANY_KEPT_VALUES ->
+          shed(
+              json,
+              topic,
+              "kept_values",
+              "this project has used its share of the home's room for kept values");
       case Outcome.Refused.MAY_NOT_SKIP ->
           failed(
               about(topic, json),
