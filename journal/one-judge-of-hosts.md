@@ -47,8 +47,8 @@ These include [the failure detector](quiet-links.md).
 |---|---|---|
 | Loops that decide who works | 8 | 7: `HostJudge`, `PullCapacity`, `Placement`, `Duty`, `Chokes`, `Fanout`, `Failover` |
 | Probations of a host | 2 | 1 |
-| Timestamps and flags in the rule for thin hosts | 7 | 3 |
-| Named constants in `health`, those classes, `Choke`, `Mesh` and the statuses | 102 | 111 |
+| Timestamps in the rule for thin hosts | 5 | 3 |
+| Named constants in `health`, those classes, `Choke`, `Mesh` and the statuses | 102 | 109 |
 
 So the goal of one loop was missed, and the constants grew. `Duty`, `Fanout` and `Failover` take the one verdict, and `Duty` also takes the capacity. Each still has a reflex of its own for a path that is late, which no verdict on a host can see. `Chokes` is the neighbours' judgement of a leader's network. It could join `HostJudge` if heartbeats told each replica how late its bytes arrive.
 
