@@ -50,7 +50,7 @@ class QuietLinksTest {
         world.time.run(
             ofSeconds(10).toNanos(), () -> region.stream().anyMatch(it -> !silent(it).isEmpty())));
 
-    assertTrue(2 * frames.size() <= 15 * frames.stream().distinct().count(), frames.toString());
+    assertTrue(2L * frames.size() <= 15 * frames.stream().distinct().count(), frames.toString());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package lantern.sim.health;
 
+import java.util.function.BooleanSupplier;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static lantern.sim.Feeds.VIRGINIA;
@@ -228,11 +229,13 @@ class SlowHostTest {
     begin(3);
     var slow = region.getLast();
     slow.slowThreads(ofSeconds(4).toNanos());
-    world.runUntil("it is not ready", () -> !slow.process.isReady());
+    BooleanSupplier keepsViewers =
+        () -> slow.process.isReady() || slow.process.replica.dismissalsPerSecond() == 0;
+    world.runUntil("viewers go", () -> !keepsViewers.getAsBoolean());
 
     for (int pause = 0; pause < 20; pause++) {
       stutter(List.of(slow), 3000, 3000, 1);
-      assertFalse(world.time.run(ofMillis(20 + 40 * (pause % 4)).toNanos(), slow.process::isReady));
+      assertFalse(world.time.run(ofMillis(20 + 40 * (pause % 4)).toNanos(), keepsViewers));
     }
   }
 
