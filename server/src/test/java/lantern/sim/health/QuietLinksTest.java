@@ -67,6 +67,9 @@ class QuietLinksTest {
   void aPullerThatIsSplitFromMostOfItsRegionStopsBeforeAnotherStarts() {
     var side = new ArrayList<>(idle.subList(1, 6));
     region.stream().filter(it -> !idle.contains(it)).forEach(side::add);
+    // With the replica that serves its home to others, so that no duty is on the far side.
+    var homeLane = world.topology.lanes(puller.region).getFirst();
+    side.add(world.machine(world.topology.preferenceOrder(puller.region, homeLane).getFirst()));
     world.cut(side, region.stream().filter(it -> !side.contains(it)).toList());
 
     world.runFor(ofMillis(300 + 130)); // With the round trip to its parent.

@@ -81,7 +81,7 @@ final class Choke {
     round.looks++;
     if (parent.link().lacksRoom()) {
       if (context.routing().isKnownClear(parent.region())) round.unexplained++;
-      else if (isClearNextDoor(parent)) round.heldAlone++;
+      else if (isClearNextDoor(round)) round.heldAlone++;
     }
     if (clearNeighbour(parent, nowNanos) instanceof RemoteSource other) {
       round.neighbourClear++;
@@ -118,9 +118,14 @@ final class Choke {
     if (!sources.forgive(nowNanos) && isOwn) capacity.measure(round.start, nowNanos);
   }
 
-  private boolean isClearNextDoor(RemoteSource parent) {
+  /**
+   * An idle flow may meet no queue even on a full link. That is worth one move, but after that only
+   * a neighbour that pulls is believed.
+   */
+  private boolean isClearNextDoor(Round round) {
     return context.neighbourhood().heard().stream()
-        .anyMatch(it -> it.hearsClearly(parent.region()));
+        .filter(it -> it.hearsClearly(round.parent.region()))
+        .anyMatch(it -> it.pullsFrom(localLane.id().home()) || !isInherited(round));
   }
 
   /**

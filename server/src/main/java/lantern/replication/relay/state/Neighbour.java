@@ -56,6 +56,12 @@ public final class Neighbour {
     return clearFrom.contains(from);
   }
 
+  /** Whether it is the puller of any lane of that home. */
+  public boolean pullsFrom(Region home) {
+    return lanes.values().stream()
+        .anyMatch(it -> it.isPuller() && it.status().lane().home().equals(home));
+  }
+
   void receive(RelayMessage.Clear clear) {
     clearFrom = clear.from();
   }
