@@ -38,6 +38,22 @@ The last row shows no clear gain. Its calm figure is 520 to 640 ms, since a repo
 - **A backlog is shared if the usual lag is over 1 s.** Among three replicas, one neighbour's pause made it so. A replica that stuttered was then sick after 8 to 12 stalls or more, in place of 4. Its own lag must be over 1 s too.
 - **Any puller should have room to clear its backlog in 10 s.** Three replicas that can only carry a feed together were then 2.6 s behind a minute later. For a minute after a lane has found room nowhere, a tenth to spare is now enough.
 - **A measurement always needs 3 s.** One lane had to pass four thin replicas, and one round was inconclusive, so it was 13 s behind after 20 s. A puller that inherits a backlog is now measured in 2 s.
+- **A neighbour that meets no queue shows that the link has room.** Not if it pulls nothing. With the shorter measurement, lanes behind one thin link changed puller three or four times in 20 s. An idle neighbour is now believed for one move only.
+
+## On 40 real hosts
+
+One run, read from its logs. Network interrupts took half a core of each replica's two, and other tenants took up to 1.9.
+
+| Scene | What happened |
+|---|---|
+| A 20 s cut heals | No viewer was sent away, and no replica was `behind`. Four were still found sick, at waits of 48 to 128 ms against a usual 3 to 5. The likely cause is that a paced backlog gains too slowly to count as gaining |
+| Warm-up | Two replicas sent away 22,000 viewers. The first was right to: its viewers were 5.4 s behind against 0.9. The second fell sick at 34 ms against 1.6, when its viewers were only 0.63 s behind against 0.59. It stopped being ready 2.8 s later, and shed about 11,000 in 3 s |
+| Three hosts are starved | They were sick after 1.5 to 3 s, and a fourth after 6 s. The worst 5 s had a p99 of 1.16 s, against a goal of 0.4 |
+| 13 are killed | Every logged takeover came within 0.21 s of the first, and nobody fell sick. Other homes' events had a p99 of 1.8 to 2.3 s, against a goal of 1, while 147,000 viewers reconnected. 254 publishes were refused |
+
+In that last scene the region's own events had a p99 of 6.8 s. About 12,600 publishes were retried 7 to 8 s after the deaths, while most were acknowledged as usual. So they seem to have waited for a timeout, and not for a leader. Where they waited was not found.
+
+Shedding has no measure: a replica sends away a sixth of its viewers every 100 ms, which is faster than its lag can answer. Shedding a share and then waiting should be tried next.
 
 ## Counts
 

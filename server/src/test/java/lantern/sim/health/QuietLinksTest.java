@@ -65,7 +65,7 @@ class QuietLinksTest {
 
   @Test
   void aPullerThatIsSplitFromMostOfItsRegionStopsBeforeAnotherStarts() {
-    var side = new ArrayList<>(idle.subList(1, 6));
+    var side = new ArrayList<>(idle.subList(1, 4));
     region.stream().filter(it -> !idle.contains(it)).forEach(side::add);
     // With the replica that serves its home to others, so that no duty is on the far side.
     var homeLane = world.topology.lanes(puller.region).getFirst();

@@ -1,6 +1,5 @@
 package lantern.sim.health;
 
-import java.util.function.BooleanSupplier;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static lantern.sim.Feeds.VIRGINIA;
@@ -14,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
 import lantern.sim.Feeds;
