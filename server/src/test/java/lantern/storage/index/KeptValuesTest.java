@@ -50,7 +50,11 @@ final class KeptValuesTest {
     keep("1");
     rig.expireAll();
     rig.commit(List.of(kept(IndexRig.topic("other"), SECRET)));
-    pass(2);
+    // A restart applies the last five minutes again in any case, for their keys.
+    for (int minute = 0; minute < 10; minute++) {
+      rig.publish(IndexRig.topic("busy"), "1");
+      pass(1);
+    }
     rig.restart();
     rig.expireAll();
 
