@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
@@ -21,9 +22,29 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
   private final List<Object> held = new ArrayList<>();
 
   private boolean isInputOver;
+  private int usualReadsPerPoll;
 
   Dispatcher(Shard publishers) {
     this.publishers = publishers;
+  }
+
+  /**
+   * No budget counts what is held, so all but the first small read stays in the kernel. The
+   * publishers' thread may be far behind this one.
+   */
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    usualReadsPerPoll = reads(context).maxMessagesPerRead();
+    reads(context).maxMessagesPerRead(1);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    reads(context).maxMessagesPerRead(usualReadsPerPoll);
+  }
+
+  private static MaxMessagesRecvByteBufAllocator reads(ChannelHandlerContext context) {
+    return context.channel().config().getRecvByteBufAllocator();
   }
 
   @Override
