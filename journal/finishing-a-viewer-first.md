@@ -33,3 +33,15 @@ Viewers are sent away only if they would wait over 5 s. A shorter limit would tu
 | And up to 16 writes sealed before any is sent | 0.377, 0.377, 0.408 |
 
 A page could have compared the ping's clock with the quickest that it had seen. That would call a page that is always 3 s behind prompt. So it ties the clock to a request, which errs only towards `lagging`.
+
+## On 40 machines
+
+In one run of ca4a2ab9, 13 replicas of 40 died. About 86 of their 147,000 viewers had not caught up 45 s after that phase. Those seconds were not recorded, so the cause is inferred.
+
+- The survivors took 9,000 viewers a second between them, so the storm needed over 15 s.
+- The generator's hellos cannot be told from publishers', so none was sent elsewhere. After 10 s, 28,000 gave up within two seconds, and dialled again.
+- In all, 71,000 dials failed, some of them to dead replicas. Each failure doubles a viewer's wait, up to 10 s.
+- The lobby is first in, first out, and never stops, so nobody stays in it for good.
+- The mean survivor had to hold 16,700 viewers, and a project may take about 17,700 of 20,000 files. Some may have been full.
+
+So the 86 were most likely backing off. The next steps are to record the settling seconds and refusals by reason, and to give the generator a browser's hello.
