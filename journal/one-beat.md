@@ -40,6 +40,22 @@ Three replicas and the generator shared four cores of a busy machine, with the l
 
 **A small region saves no processor time.** Each of its replicas leads, so each core still runs at its limit of turns. Letting workers end a nap costs up to 6% more, and wins back more time than the beat adds. The longer nap did not pay here, so only regions with columns keep it. One lane with the short nap was not measured again.
 
+## Against 0.5.0
+
+`bench/small-region` ran in turns with 6e6832d5 and 7cc069b6, on eight cores of a 32-core AMD EPYC machine. An idle dev cluster of the same build ran on the other cores. The newer build has all the release's other changes too.
+
+| | 6e6832d5 | 7cc069b6 |
+|---|---|---|
+| Cores of all three; the goal was 0.5 | 1.12, 1.06, 1.08 | **1.30, 1.21, 1.21** |
+| Over the floor in that run | 6.7, 6.3, 6.3 | 7.3, 7.5, 6.9 |
+| Acknowledgement p50, ms | 10.6, 10.8, 10.4 | 8.1, 8.0, 8.1 |
+| Acknowledgement p99, ms | 18.7, 18.9, 18.0 | 16.0, 15.8, 15.3 |
+| Delivery p99, ms | 18.3, 18.3, 17.0 | 17.3, 16.6, 16.9 |
+
+So a small region answers a quarter sooner, and costs an eighth more.
+
+The dev cluster's own total was cut from the output by mistake. The whole machine used 486 to 512 processor seconds in a run, against 452 to 479. The small region explains about a third of that difference, so the idle cluster has probably become no cheaper.
+
 ## Applying on the core thread
 
 A spike had applied and sliced on the core thread, and gained little by itself. It was not built. Applying takes the lane's lock, and so does every subscription and replay. In a storm, a thread that loses its processor while it holds that lock would stop consensus. Applying also reads the disk when an epoch changes.
