@@ -69,6 +69,7 @@ nearly double the time that a backlog takes. The margin went from 10 to 15 ms be
 
 One run of ca4a2ab9 cut a region of 40 off for 20 s, at 150,000 events a second. It was level **21 s**
 after the cut healed, against a goal of 9. **17,800 publishes were refused,** and no viewer was sent away.
+On the same hosts, one run of 6e6832d5 took 33 s, refused 76,000 publishes and dropped 46,000 viewers.
 The hosts had little to spare. Network interrupts took half a core of their two, and 1,611 publishes
 were refused even in the calm phase. Only that region had viewers, so pairs that were never cut were not measured.
 
