@@ -15,3 +15,5 @@ The move only reshuffled that world. After the cut, three pullers share the link
 **Fix.** The second try, as part of [one placement rule](../one-judge-of-hosts.md). It counts leads apart from pulls, waits until the region's duties have settled, and moves one lane at a time. `HealingTest` and `BottleneckTest` passed unchanged.
 
 **Test.** `FailoverTest.leadersEndEvenWhoeverWonTheFirstElections`.
+
+**What is left.** Nine of the ten overload seeds in `HeavySeedsTest` now pass. Seed 15115027 stores 54% of its capacity, against 60. It was not traced, so that test stays marked.
