@@ -72,8 +72,9 @@ final class Addresses {
   /** Empty if the name has never had an address. */
   CompletableFuture<Optional<InetSocketAddress>> find(ReplicaId peer) {
     var name = name(peer);
+    boolean hasOlder = name.last.isPresent();
     var fresh = name.lookUp().copy();
-    if (name.last.isPresent()) fresh.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS);
+    if (hasOlder) fresh.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS);
     return fresh.thenApply(_ -> name.last);
   }
 

@@ -200,7 +200,7 @@ public final class Replica {
   public void publish(
       List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer, long nowNanos) {
     // The leader cannot be left to ask: it, or a replica on the way to it, may be the older one.
-    if (!levels.allows(FeatureLevel.RELEASE_0_6) && Draft.anyNamesAWriter(drafts)) {
+    if (!levels.allows(FeatureLevel.RELEASE_0_6) && Draft.anyNeedsNewLevel(drafts)) {
       answer.accept(Collections.nCopies(drafts.size(), Outcome.Refused.NOT_UPGRADED));
       return;
     }

@@ -48,7 +48,7 @@ final class Forwarder {
   void send(Contact to, long nowNanos) {
     while (!held.isEmpty() && to.isAnswering(nowNanos) && to.link.queuedBytes() < LINK_FULL_BYTES) {
       var call = held.takeNext().item();
-      if (!to.status().readsWriters() && Draft.anyNamesAWriter(call.drafts)) {
+      if (!to.status().readsWriters() && Draft.anyNeedsNewLevel(call.drafts)) {
         call.answerAll(Outcome.Refused.NOT_UPGRADED);
         continue;
       }
