@@ -93,6 +93,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Spreading viewers, and their reloads](crowds.md)
 - [Finishing a viewer before starting the next](finishing-a-viewer-first.md)
 - [Watches](watches.md)
+- [Kept values](kept-values.md)
 
 ## Clients and the outbox
 

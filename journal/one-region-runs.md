@@ -41,3 +41,40 @@ All six runs said that the generator ran out of connections, in a phase that was
 4. Should a new home have one lane or eight?
 
 It needs the layout `one-region`: 96 hosts and 389 cores.
+
+[The manual](../docs/performance.md#one-region-of-40) has the table. The four runs and their set-up took 177 core-hours.
+
+### The answers
+
+1. **A replica costs what it did:** 1.01 cores against 1.03. The port fell from 0.38 to 0.35. The core thread took 0.23 in both, and as much while Sydney was cut off and had only its own home to serve. So that cost is not the relay's bytes. It is either the home's own consensus, or the price of turning as often as the pace allows. The beat did not touch it.
+2. **A returning region now keeps its viewers, and refuses a quarter as much. It is no quicker.** The backlog was gone after 20 s, against 21. By the report's rule, that no pair is ever again over 1 s, it was level after 35 s against 33, but that rule counts any later stall of a host.
+3. **Starved and dying hosts cost as much as before.** When 13 died, acknowledgements took 7 s on both builds, from 7 to 9 s after the deaths, while 143,000 viewers were returning. Lanes were taken over within 0.21 s.
+4. **Eight.** See below.
+
+### Lantern had only three quarters of its cores
+
+In every storm, Lantern took 1.44 cores and no more. `top` showed its two cores full, and the other two 60% idle. These hosts deliver the network's interrupts to their last two cores, and the script had assumed the first. The trial on ten hosts showed the same 1.44, and I wrongly blamed the port's one thread.
+
+A third run put Lantern on the first two cores. The storm fell from 20.1 s to 12.3, and the cold start from 2.8 s to 1.1. The script now counts each core's interrupts, which has not been tried on such hosts. 0.5.0 was not run that way, so the third column has no control.
+
+Even then a replica took only 1.52 cores in the storm's 15 s, of which the port had 0.55. A storm gets only what the other threads leave, so the replica's fixed cost is the storm's problem too.
+
+### One lane
+
+On one machine, at a fifth of the feed, [one lane was much the cheapest](how-many-lanes.md). Here it failed, on the same cores as the third run:
+
+| | 8 lanes | 1 lane |
+|---|---|---|
+| A replica's cores, calm | 0.97 | 0.89 |
+| The worst 5 s, calm; publishes refused in those 20 s | 0.39 s; none | **17.3 s; 80,000** |
+| TCP segments sent again a second, on the worst host | 200 | 2,292 |
+| 99.9% of a storm is back after | 12.3 s | 37.2 s |
+| Subscriptions behind, 90 s after 13 replicas died | None | 2,038, and falling |
+
+One lane means one column, so every replica takes the whole feed, and few pullers copy it to them. My guess is that their networks filled. It was not traced. Fewer lanes need columns of whole homes before they can serve a large region.
+
+### What went wrong with the runs
+
+- The newer build's first run began 18 s late, since the generators were cold. So its cut fell in the wrong phase, 3 s before the starved hosts were let go. Its figures for the cut are read from the seconds. Allow 110 s for a cluster's first run.
+- In the two short runs I set the kill for the second in which the load ended. They say nothing of deaths under load.
+- The generator reports a subscription that is still behind at the end as `LOST`. Three runs ended so. The counts fell steadily to the last, and the one run that was given time and good cores reached none. That suggests slow returns and no loss, but does not prove it.
