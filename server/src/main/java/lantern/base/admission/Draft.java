@@ -62,7 +62,7 @@ public record Draft(
   }
 
   /** Or a hidden topic, or is to be kept. Processes of 0.5.0 would heed none of those. */
-  public static boolean anyNamesAWriter(List<Draft> drafts) {
+  public static boolean anyNeedsNewLevel(List<Draft> drafts) {
     for (var draft : drafts)
       if (!draft.writer.isNone() || draft.topic.isHidden() || draft.keepSeconds > 0) return true;
     return false;
