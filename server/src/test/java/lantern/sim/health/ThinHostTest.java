@@ -144,7 +144,7 @@ class ThinHostTest {
 
     var way = new SharedCap(world, world.in(0), region.subList(1, 2), FEED / 12, ofMillis(100));
     feeds.run(4);
-    way.resize(FEED / 100 * percentOfFeed);
+    way.resize(FEED / 100L * percentOfFeed);
 
     long lagMillis = feeds.run(12).worstLagMillis(region, 2);
     assertTrue(lagMillis < 2000, lagMillis + " ms behind");
