@@ -67,9 +67,10 @@ nearly double the time that a backlog takes. The margin went from 10 to 15 ms be
 
 ## Forty real replicas: the goal was missed
 
-One run of ca4a2ab9 cut a region of 40 off for 20 s, at 150,000 events a second. It was level **21 s**
+One run of ca4a2ab9 cut a region of 40 off for 20 s, at 150,000 events a second. Its backlog was gone **20 s**
 after the cut healed, against a goal of 9. **17,800 publishes were refused,** and no viewer was sent away.
-On the same hosts, one run of 6e6832d5 took 33 s, refused 76,000 publishes and dropped 46,000 viewers.
+On the same hosts, one run of 6e6832d5 took 21 s, refused 76,000 publishes and dropped 46,000 viewers.
+Some pair was over 1 s late until second 35, against 33. So the gain is in refusals and viewers, and not in time.
 The hosts had little to spare. Network interrupts took half a core of their two, and 1,611 publishes
 were refused even in the calm phase. Only that region had viewers, so pairs that were never cut were not measured.
 
@@ -123,5 +124,7 @@ other regions' queues, both remain: they guard a shared egress, which no call in
   double. Flows then keep the shares that they had when it filled, which differ by a quarter for
   each lane. So one flow finishes alone, for a second, at 40% of the link. A bolder start would gain
   about 0.4 s, by estimate, at the cost of regions behind the same egress.
+- `known-thin-link` remains. Two regions now plan less often over a very thin link, which raised the
+  events that cross 50 kB/s in 20 s from 328 to 342 kB, as the median of seven seeds.
 - `known-catch-up-holds-back` and `slow-recovery` are about capped links and egresses, where hosts
   never queue. The pace does nothing for them.

@@ -241,7 +241,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     boolean plans = planners == null;
     boolean isCongested =
         own.isCongested() || states.values().stream().anyMatch(it -> it.survey().isCongested());
-    if (!isDue(isCongested, floodedAtNanos, nowNanos)) return;
+    if (!isDue(isCongested && !isOnlyLinkThin(), floodedAtNanos, nowNanos)) return;
     floodedAtNanos = nowNanos;
 
     if (plans) {
@@ -257,6 +257,12 @@ public final class Routing implements Endpoint, Wan.Listener {
         new LinkState(region, nowNanos, own, known, plans ? plan : null),
         planners == null ? region : planners.region(),
         nowNanos);
+  }
+
+  /** Quick plans would then take the feeds' room, and could find no other way. */
+  private boolean isOnlyLinkThin() {
+    return regions.size() == 2
+        && plan.bottlenecks().stream().anyMatch(it -> it.capacity() < Outbound.CONTROL_RATE / 4);
   }
 
   /** That of the first region by name which hears this one, unless this one comes first. */
