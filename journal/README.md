@@ -141,6 +141,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Measurements of 0.4.0](measurements-of-0.4.0.md)
 - [Earlier measurements](earlier-measurements.md). Releases up to 0.3.0.
 - [One region of 40, on real machines](one-region-runs.md)
+- [An outside test of the features](outside-test-of-the-features.md)
 
 ## The code
 
