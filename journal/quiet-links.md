@@ -28,6 +28,15 @@ Frames that one idle replica of 40 sends in a second, in the simulator, with fou
 
 In that build a leader still watched all its followers. It now watches only one whose acknowledgement is half overdue.
 
+Real processes gained little. These are three runs each of `WARM=20 bench/idle 40`, in turns on a quiet machine, with eight lanes a home.
+
+| Cores | Before | After |
+|---|---|---|
+| The core thread | 0.131; 0.117; 0.112 | 0.122; 0.105; 0.110 |
+| All but the compiler | 0.194; 0.167; 0.165 | 0.186; 0.162; 0.160 |
+
+The ranges overlap, and the goal of 0.04 is far off. The core thread still wakes about 360 times a second, against 375. A bare ping never caused a turn, so the cost is probably in the turns that idle entries and 20 ms ticks bring.
+
 ## What it costs
 
 - A replica with no duty that loses power is given up after 2.4 s, in place of 0.4. A killed process is noticed at once, as before.
