@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import lantern.KnownBug;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
 import lantern.sim.Feeds;
@@ -213,7 +214,20 @@ class SlowHostTest {
 
   /** As its collector's pauses are on a sixtieth of a processor. They outlast its connections. */
   @Test
+  @KnownBug("starved-replica-keeps-viewers")
   void soDoesOneThatHardlyRuns() {
+    begin(3);
+    var slow = region.getFirst();
+    SlowHost.begin(slow, ofSeconds(4));
+    world.runUntil("its first pause ends", () -> !slow.process.isPaused());
+
+    var took = world.runUntil("viewers go", () -> slow.process.replica.dismissalsPerSecond() > 0);
+
+    assertBelow(4000, took.toMillis());
+  }
+
+  @Test
+  void oneSecondOfRunningIsEnoughForThat() {
     begin(3);
     var slow = region.getFirst();
     slow.slowThreads(ofSeconds(4).toNanos());
