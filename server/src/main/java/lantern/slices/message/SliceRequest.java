@@ -150,7 +150,7 @@ public sealed interface SliceRequest extends SliceMessage {
         out.number(read.maxEvents).number(read.maxBytes).flag(read.underWay);
         out.int32(read.user).int32(read.connection).flag(read.isUrgent);
         read.arrivedNanos.ifPresent(out::int64);
-        if (read.takesKept && read.arrivedNanos.isPresent()) out.flag(true);
+        if (read.arrivedNanos.isPresent()) out.flag(read.takesKept);
       }
       case Publish(long id, long askedAtNanos, List<Draft> drafts) ->
           out.number(6)
