@@ -125,6 +125,16 @@ final class AdmissionWindow {
     return insideBytes;
   }
 
+  /** How long a request that goes in now can expect to be inside. */
+  long expectedNanos() {
+    return rounds.usualNanos();
+  }
+
+  /** Answers are slow even with no queue, so the window needs a waiter's patience to grow. */
+  boolean hasLongBase() {
+    return baseNanos > PATIENCE_NANOS / 2;
+  }
+
   long roundNanos() {
     return rounds.lengthNanos();
   }

@@ -16,6 +16,12 @@ final class Line {
   /** The far home may still refuse it, a round trip later. */
   private static final long PATIENCE_ABROAD_NANOS = MILLISECONDS.toNanos(450);
 
+  /** For the wait and the expected time inside. The rest of a second is for slower answers. */
+  private static final long ANSWER_NANOS = MILLISECONDS.toNanos(800);
+
+  /** A slow home answers in bunches, so its line must outlast the gap between two. */
+  private static final long LEAST_PATIENCE_NANOS = MILLISECONDS.toNanos(250);
+
   /**
    * Light parties may have this much inside however full the window is. A flood's bytes can fill it
    * for seconds, behind a thin link that the light ones would cross at once.
@@ -146,8 +152,14 @@ final class Line {
 
   private boolean isOverdue(Waiter waiter, long nowNanos) {
     if (nowNanos - waiter.cameAtNanos <= OVERDUE_NANOS) return false;
-    return nowNanos - waiter.askedAtNanos > patienceNanos
-        || (window.isOverloaded(nowNanos) && !demand.isLight(demand.of(waiter.party)));
+    long waitedNanos = nowNanos - waiter.askedAtNanos;
+    if (waitedNanos > patienceNanos) return true;
+    boolean wouldBeLate =
+        !window.hasLongBase()
+            && waitedNanos > LEAST_PATIENCE_NANOS
+            && waitedNanos + window.expectedNanos() > ANSWER_NANOS;
+    return (wouldBeLate || window.isOverloaded(nowNanos))
+        && !demand.isLight(demand.of(waiter.party));
   }
 
   private boolean hasRoomForRetries(long nowNanos) {

@@ -19,6 +19,8 @@ final class Rounds {
   private long storedBytes;
   private long refusedBytes;
   private double byteNanos;
+  private long lastMeanNanos;
+  private long usualNanos;
 
   Rounds(long nowNanos) {
     sinceNanos = nowNanos;
@@ -26,6 +28,11 @@ final class Rounds {
 
   long lengthNanos() {
     return lengthNanos;
+  }
+
+  /** The mean answer of the quicker of the last two rounds, since a stall makes one round slow. */
+  long usualNanos() {
+    return usualNanos;
   }
 
   void noteStored(long bytes, long tookNanos) {
@@ -59,6 +66,8 @@ final class Rounds {
       long meanNanos = (long) (byteNanos / storedBytes);
       round = new Round(storedBytes / nanos, (storedBytes + refusedBytes) / nanos, meanNanos);
       lengthNanos = Math.max(SHORTEST_NANOS, Math.min(meanNanos, longestNanos));
+      usualNanos = Math.min(meanNanos, lastMeanNanos);
+      lastMeanNanos = meanNanos;
     }
     sinceNanos = nowNanos;
     byteNanos = storedBytes = refusedBytes = 0;

@@ -107,6 +107,17 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void theWaitAndTheTimeInsideStayUnderASecondAsAnOverloadBegins() {
+    roundTripMillis = 230;
+    var answers = new Answers();
+    for (int perMilli : List.of(1, 4, 8, 16, 24)) {
+      run(5000, () -> Collections.nCopies(perMilli, FLOOD).forEach(it -> offer(it, answers)));
+      assertEquals(perMilli > capacity, !answers.refused.isEmpty());
+    }
+    assertTrue(Collections.max(answers.stored) < 900, Collections.max(answers.stored) + " ms");
+  }
+
+  @Test
   void anElectionRefusesNothing() {
     var answers = new Answers();
     Runnable load = () -> List.of(FLOOD, FLOOD, FLOOD, QUIET).forEach(it -> offer(it, answers));
