@@ -107,3 +107,26 @@ Two rules were tried in the model, at ten times the capacity, with one door and 
 The first rule fails on slow disks, because the slack is what lets a window grow.
 
 On real processes the chosen rule gave 93 ms against 113, and the flood stored 285,000 events a second against 340,000. That is one pair of runs. Other tenants took the machine's cores in the other two pairs, which gave 207 against 378 ms, and 237 against 230. So the gain is likely, and the figure is still above that of 0.5.0.
+
+## The wait and the time inside add up
+
+`overload` seed 2 answered 1% of its flood in 1,056 ms or more. Those answers had waited 400 to 700 ms in a calm line, and then spent 450 to 670 ms inside. One of the flood's first answers had raised that door's base from 27 to 234 ms, so its calm window held half a second of work. Its line grew slowly, and it was still calm 3.2 s into the flood.
+
+The expected time inside now counts against a waiter's patience: together they may take 800 ms. A waiter still gets 250 ms, and a light project gets as long as before. A door with no waiters acts as it did. No other values were tried.
+
+At first the rule held for every home. With fsyncs of 250 ms, the overload then began before the window had grown, and the home stored 79% of its usual load in a spike, where 80% is promised. So a home whose base is over 350 ms is exempt. Seeds 58200001 and 58200002 ran only before that change.
+
+| | Before | After |
+|---|---|---|
+| Seed 2, p99 | 1,056 ms | 338 ms |
+| Seeds 1 and 3, p99 | Not run | 322 and 260 ms |
+| Seeds 58200001 and 58200002, p99 | 306 and 365 ms | 306 and 286 ms |
+| Seed 58100006 | Passed | **Failed:** one refusal came 0.5 s after all should be well |
+| A model home of 230 ms at 1.2 times its capacity, slowest answer | 1,025 ms | Under 900 ms |
+
+The price is that any other home whose answers take over 100 ms refuses a long burst sooner.
+
+Two weaknesses remain:
+
+- A flood's first answers can still raise a calm door's base.
+- A probe can set the base too short. In `SpikeTest`, with disks that slow down, one door had a base of 449 and then 388 ms where answers took about 600. Its window could hardly grow, its later probes held it down for seconds, and it was well only after 18 s. That case passes now, but only because the overload begins at another moment.
