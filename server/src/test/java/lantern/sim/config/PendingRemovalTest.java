@@ -1,0 +1,81 @@
+package lantern.sim.config;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import lantern.base.admission.Outcome;
+import lantern.base.config.Config;
+import lantern.base.topic.Topic;
+import lantern.sim.ConfigFiles;
+import lantern.sim.Settings;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The home's file drops a region with no order, and a replica on an empty folder goes by it. */
+class PendingRemovalTest {
+  private static final Duration RETENTION = ofSeconds(3);
+
+  @AutoClose private World world;
+  private ConfigFiles files;
+  private Config homeAlone;
+  private List<Topic> topics;
+
+  @Test
+  void eventsAreHeldForTheRegionUntilTheOrder() {
+    // The judge knows of no orders, and under the usual `max_hold` it lets no hold end.
+    publishDuringACut(ofMinutes(10));
+    world.runFor(ofSeconds(20));
+    assertEquals(List.of(), expired());
+
+    files.apply(homeAlone);
+    world.runFor(ofSeconds(10));
+    assertEquals(topics, expired());
+  }
+
+  @Test
+  void withNoOrderTheHoldEndsAfterMaxHold() {
+    publishDuringACut(ofSeconds(60));
+    world.runFor(ofSeconds(20));
+    assertEquals(List.of(), expired());
+
+    world.runFor(ofSeconds(50));
+    assertEquals(topics, expired());
+  }
+
+  private void publishDuringACut(Duration maxHold) {
+    world = new World(Settings.of(3, 1).withLanes(8).withRetention(RETENTION, maxHold), 1);
+    files = new ConfigFiles(world);
+    var home = world.in(0);
+    var replaced = home.getLast();
+    var lanes = world.topology.lanes(replaced.region);
+    topics = lanes.stream().flatMap(lane -> world.topicsOf(lane).stream()).toList();
+    homeAlone = files.listing(home, RETENTION);
+    world.machines.forEach(it -> files.start(it, files.listing(world.machines, RETENTION)));
+    world.machines.forEach(it -> it.process.replica.shareRetention());
+    world.settle();
+    home.forEach(it -> files.give(it, () -> homeAlone));
+    world.runFor(ofSeconds(5));
+
+    replaced.kill().wipe();
+    replaced.ownFile = homeAlone.topology();
+    replaced.start().process.replica.shareRetention();
+    world.runFor(ofSeconds(25));
+    assertTrue(lanes.stream().anyMatch(lane -> world.leaders(lane).contains(replaced)));
+
+    world.isolate(world.in(1));
+    topics.forEach(
+        topic -> assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic)));
+  }
+
+  private List<Topic> expired() {
+    return topics.stream()
+        .filter(topic -> world.judge.hasExpired(topic, world.judge.head(topic)))
+        .toList();
+  }
+}
