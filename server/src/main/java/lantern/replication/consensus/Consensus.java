@@ -210,7 +210,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   /** From now on no neighbour that reaches this replica expires events sooner than it would. */
   public void shareRetention() {
     host.policy.share();
-    groups.forEach(group -> group.rivals.retell());
+    host.topology.follow(() -> groups.forEach(group -> group.rivals.retell()));
   }
 
   /** By what has committed in a copy of any lane. */

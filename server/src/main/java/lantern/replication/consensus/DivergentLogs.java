@@ -115,6 +115,7 @@ final class DivergentLogs {
         inReach,
         group.lane.id().number() == 0 && 2 * (inReach.size() + 1) > host.neighbours.size() + 1);
     host.retention.adopt(host.policy.longest());
+    host.retention.alsoHoldFor(host.policy.neighboursRegions());
   }
 
   /**

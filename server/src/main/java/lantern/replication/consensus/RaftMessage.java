@@ -150,7 +150,7 @@ sealed interface RaftMessage {
       List<ReplicaId> voters,
       boolean isSuspect,
       long branchTerm,
-      Optional<Retention.Policy> policy)
+      Optional<RegionPolicy.Upkeep> policy)
       implements RaftMessage {}
 
   default byte[] encode(int lane) {
@@ -215,7 +215,7 @@ sealed interface RaftMessage {
               in.packed(() -> new ReplicaId(in.text())),
               in.flag(),
               in.count(),
-              in.hasMore() ? Optional.of(Retention.Policy.read(in)) : Optional.empty());
+              in.hasMore() ? Optional.of(RegionPolicy.Upkeep.read(in)) : Optional.empty());
     };
   }
 }

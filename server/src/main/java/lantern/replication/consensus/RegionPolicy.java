@@ -1,20 +1,42 @@
 package lantern.replication.consensus;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
 import lantern.replication.consensus.RaftMessage.History;
 import lantern.replication.consensus.Retention.Policy;
 
 /**
- * The longest {@code retention} and {@code max_hold} in force among a region's replicas. One on an
- * empty folder cannot know that its config file's shorter times still wait for an order.
+ * The longest {@code retention} and {@code max_hold} in force among a region's replicas, and every
+ * region that any of them holds events for. One on an empty folder cannot know that its config
+ * file's shorter times, or its lack of a region, still wait for an order.
  */
 final class RegionPolicy {
+  /** For how long one replica keeps events, and for which regions. */
+  record Upkeep(Policy times, List<Region> regions) {
+    static Upkeep read(WireReader in) {
+      return new Upkeep(Policy.read(in), in.packed(() -> new Region(in.text())));
+    }
+
+    void write(WireWriter out) {
+      times.write(out);
+      out.packed(regions, region -> out.text(region.name()));
+    }
+  }
+
+  private final Topology topology;
+  private final Set<Region> neighboursRegions = new LinkedHashSet<>();
   private Policy own;
   private Optional<Policy> neighbours = Optional.empty();
   private boolean isShared;
 
-  RegionPolicy(Policy own) {
+  RegionPolicy(Policy own, Topology topology) {
+    this.topology = topology;
     this.own = own;
   }
 
@@ -27,8 +49,8 @@ final class RegionPolicy {
   }
 
   /** Never the longest, or two replicas would keep each other from shortening it. */
-  Optional<Policy> toTell() {
-    return isShared ? Optional.of(own) : Optional.empty();
+  Optional<Upkeep> toTell() {
+    return isShared ? Optional.of(new Upkeep(own, topology.regions())) : Optional.empty();
   }
 
   /**
@@ -36,7 +58,10 @@ final class RegionPolicy {
    * @param areMostHeard only then is an earlier word forgotten
    */
   void hear(List<History> heard, boolean areMostHeard) {
-    if (areMostHeard) neighbours = Optional.empty();
+    if (areMostHeard) {
+      neighbours = Optional.empty();
+      neighboursRegions.clear();
+    }
     for (var history : heard) history.policy().ifPresent(this::lengthen);
   }
 
@@ -44,7 +69,12 @@ final class RegionPolicy {
     return neighbours.map(own::orLonger).orElse(own);
   }
 
-  private void lengthen(Policy theirs) {
-    neighbours = Optional.of(neighbours.map(theirs::orLonger).orElse(theirs));
+  List<Region> neighboursRegions() {
+    return List.copyOf(neighboursRegions);
+  }
+
+  private void lengthen(Upkeep theirs) {
+    neighbours = Optional.of(neighbours.map(theirs.times::orLonger).orElse(theirs.times));
+    neighboursRegions.addAll(theirs.regions);
   }
 }

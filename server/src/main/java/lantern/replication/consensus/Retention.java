@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
@@ -74,6 +75,8 @@ public final class Retention {
   private Policy policy;
   private final Topology topology;
   private final Region home;
+  private List<Region> neighboursRegions = List.of();
+  private boolean isRelistDue;
 
   // Both by the lane's number.
   private final List<Lane> lanes;
@@ -99,10 +102,23 @@ public final class Retention {
     for (var lane : kept) lane.byRegion.values().forEach(it -> it.retain(next.safeRetention()));
   }
 
+  /** One that this replica's own file lacks counts as out of reach. */
+  void alsoHoldFor(List<Region> regions) {
+    isRelistDue |= !regions.equals(neighboursRegions);
+    neighboursRegions = regions;
+  }
+
+  private List<Region> regions() {
+    return Stream.concat(topology.regions().stream(), neighboursRegions.stream())
+        .distinct()
+        .toList();
+  }
+
   /** A new region has received nothing, so events are held for it. */
   private void relist(long nowNanos) {
+    isRelistDue = false;
     for (var lane : kept) {
-      lane.byRegion.keySet().retainAll(topology.regions());
+      lane.byRegion.keySet().retainAll(regions());
       noReceipts(lane.history, nowNanos).byRegion.forEach(lane.byRegion::putIfAbsent);
     }
   }
@@ -212,6 +228,7 @@ public final class Retention {
 
   /** Receipts are bare positions, so they end with the history that they were given for. */
   private Map<Region, Receipts> receiptsOf(int lane, long nowNanos) {
+    if (isRelistDue) relist(nowNanos);
     var history = historyOf(lanes.get(lane));
     if (!kept.get(lane).history.equals(history)) kept.set(lane, noReceipts(history, nowNanos));
     return kept.get(lane).byRegion;
@@ -219,9 +236,7 @@ public final class Retention {
 
   private Kept noReceipts(History history, long nowNanos) {
     var byRegion = new LinkedHashMap<Region, Receipts>();
-    topology
-        .regions()
-        .forEach(it -> byRegion.put(it, new Receipts(policy.safeRetention(), nowNanos)));
+    regions().forEach(it -> byRegion.put(it, new Receipts(policy.safeRetention(), nowNanos)));
     return new Kept(history, byRegion);
   }
 
@@ -233,6 +248,7 @@ public final class Retention {
   private boolean isShortOfDisk(Map<Region, Receipts> byRegion, long nowNanos) {
     for (var each : byRegion.entrySet()) {
       if (!each.getValue().hasLastingShortage(nowNanos)) continue;
+      if (!topology.has(each.getKey())) continue;
       if (each.getKey().equals(home) || topology.replicas(each.getKey()).size() > 1) return true;
     }
     return false;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.Room;
@@ -37,7 +38,10 @@ class RaftMessageFuzzTest {
                 List.of(new ReplicaId("a")),
                 true,
                 9,
-                Optional.of(new Retention.Policy(Duration.ofMinutes(10), Duration.ofMinutes(30)))),
+                Optional.of(
+                    new RegionPolicy.Upkeep(
+                        new Retention.Policy(Duration.ofMinutes(10), Duration.ofMinutes(30)),
+                        List.of(new Region("lisbon"))))),
             new RaftMessage.Dispute(entry.logId()))
         .map(message -> message.encode(0));
   }
