@@ -155,7 +155,12 @@ public record Config(
             allowedOrigins,
             allowedHosts,
             replicas.stream().map(replica -> replica.region() + "/" + replica.id()).toList());
-    return HexFormat.of().toHexDigits(settings.toString().hashCode());
+    var text = new StringBuilder(settings.toString());
+    for (Region home : replicas.stream().map(Replica::region).distinct().toList()) {
+      // A count that 0.5.0 implies adds nothing, for the same reason.
+      if (lanes.of(home) != Topology.LANES_PER_HOME) text.append(" " + home + "/" + lanes.of(home));
+    }
+    return HexFormat.of().toHexDigits(text.toString().hashCode());
   }
 
   public List<Replica> in(Region region) {

@@ -295,6 +295,9 @@ class AdminTest {
     assertNotEquals(id, configId(text.replace("jwt.key", "jwt.key, audience: boards")));
     assertNotEquals(id, configId(text + "allowed_origins: [https://boards.example]"));
     assertNotEquals(id, configId(text + "drain: 5s"));
+    assertNotEquals(id, configId(text + "lanes: {sydney: 2}"));
+    assertEquals(id, configId(text + "lanes: 8"));
+    assertEquals(configId(text + "lanes: 2"), configId(text + "lanes: {sydney: 2, lisbon: 2}"));
     assertEquals(id, configId(text.replace("jwt.key", "./jwt.key").replace("a:2", "proxy:2")));
   }
 

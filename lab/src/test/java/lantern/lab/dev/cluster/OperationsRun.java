@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.lab.dev.DevCluster;
 import lantern.lab.dev.DevLayout;
@@ -44,6 +45,9 @@ class OperationsRun {
   @AutoClose private final DevCluster cluster;
   @AutoClose private final Traffic traffic;
 
+  /** The clients that need Oregon, and so end before it is removed. */
+  @AutoClose private final Traffic visitors;
+
   OperationsRun(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
     System.out.println("The replicas' logs are in " + folder.resolve("logs"));
     oldKeys = new Keys(folder, "old");
@@ -57,6 +61,7 @@ class OperationsRun {
             .withSetting("retention", "30s");
     cluster = new DevCluster(Keys.secure(plan).withJvm(Jvm.FULL));
     traffic = newTraffic("board");
+    visitors = newTraffic("visit");
   }
 
   @Test
@@ -67,10 +72,11 @@ class OperationsRun {
     step(
         "shrink Lisbon to 3",
         () -> operator().shrink(LISBON, cluster.replicas(LISBON).subList(3, 5)));
-    step("add and remove Oregon", this::addAndRemoveRegion);
     step("move Lisbon", () -> operator().move(LISBON));
     step("replace a machine", this::replaceMachine);
+    step("add Oregon", this::addRegion);
     step("rotate all keys", this::rotateKeys);
+    step("remove Oregon", this::removeRegion);
     traffic.judgeAloud();
     assertEquals(List.of(), failedPublishes, "publishes that failed on replicas left running");
   }
@@ -81,6 +87,7 @@ class OperationsRun {
     change.execute();
     inspector().awaitNoProblem();
     traffic.awaitProgress();
+    visitors.awaitProgress();
     noteFailuresExceptOn(List.of());
     System.out.printf(
         "%-22s %4d s %,10d events %4d failed publishes so far%n",
@@ -110,15 +117,22 @@ class OperationsRun {
     traffic.takeSetbacks();
   }
 
-  private void addAndRemoveRegion() throws Exception {
+  private void addRegion() {
     operator().addRegion(OREGON, 3);
-    try (var visitors = newTraffic("visit")) {
+    visitors.rebalance();
+    for (int i = 0; i < WRITERS_PER_ROUTE; i++) {
       visitors.publish(OREGON, LISBON);
       visitors.publish(LISBON, OREGON);
-      cluster.regions().forEach(region -> visitors.watch(List.of(LISBON, OREGON), region, NOW));
-      visitors.judge();
-      failedPublishes.addAll(visitors.takeSetbacks());
     }
+    for (var region : cluster.regions()) {
+      visitors.publish(region, region);
+      visitors.watch(cluster.regions(), region, NOW);
+    }
+  }
+
+  private void removeRegion() throws Exception {
+    visitors.judgeAloud();
+    visitors.close();
     operator().removeRegion(OREGON);
   }
 
@@ -158,7 +172,7 @@ class OperationsRun {
   }
 
   private void noteFailuresExceptOn(List<ReplicaProcess> takenDown) {
-    traffic.takeSetbacks().stream()
+    Stream.concat(traffic.takeSetbacks().stream(), visitors.takeSetbacks().stream())
         .filter(setback -> !takenDown.contains(setback.through()))
         .peek(System.out::println)
         .forEach(failedPublishes::add);
