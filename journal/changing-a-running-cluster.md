@@ -20,7 +20,7 @@ The file's id left out `lanes`, so two files that differed only there counted as
 
 ## Under load
 
-`scripts/operations-run` ran on `83b6d044`, on a machine that other tests saturated. These steps restart no other replica:
+`scripts/operations-run` ran on `53d664f1`, on a machine that other tests saturated. These steps restart no other replica:
 
 | Step | Time | Acknowledged | Failed publishes |
 |---|---|---|---|

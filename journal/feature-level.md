@@ -60,7 +60,7 @@ The plan was that a new cluster starts at the newest level. But a region that fo
 
 From the second run on, a publish that names a writer got 503 through all twelve processes before the finish, and 200 after it. The hour itself has been waited out only in the simulator, shortened to 12 s. No region with columns was upgraded on real processes.
 
-A run on `83b6d044` failed. It upgraded the replicas and gateways with no failed publish. Then the whole machine, which other tests saturated, stood still for two minutes, and a replica that was stopping ended with code 137. A second run also upgraded every process with no failed publish. Its later steps are not recorded here.
+A run on `53d664f1` failed. It upgraded the replicas and gateways with no failed publish. Then the whole machine, which other tests saturated, stood still for two minutes, and a replica that was stopping ended with code 137. A second run also upgraded every process with no failed publish. Its later steps are not recorded here.
 
 ## Finishing just after a replica has died
 

@@ -87,7 +87,6 @@ class OperationsRun {
     change.execute();
     inspector().awaitNoProblem();
     traffic.awaitProgress();
-    visitors.awaitProgress();
     noteFailuresExceptOn(List.of());
     System.out.printf(
         "%-22s %4d s %,10d events %4d failed publishes so far%n",
@@ -128,6 +127,7 @@ class OperationsRun {
       visitors.publish(region, region);
       visitors.watch(cluster.regions(), region, NOW);
     }
+    visitors.awaitProgress();
   }
 
   private void removeRegion() throws Exception {
