@@ -33,6 +33,8 @@ The run as a whole is no pass. During the rolling restart before these steps, th
 
 The script had first removed the new region at once, so keys never rotated with it. It now stays through the rotation, and its viewers read every home. Its clients had 239,488 events acknowledged and 956,945 delivered, with none lost, repeated or reset.
 
+A later run left out the rolling restart and the rotation, and passed every other step. It had 732,032 events, and no failed publish, loss or reset.
+
 ## Files as people save them
 
 A running replica was given its file with other line ends, other scripts, tabs, a Markdown fence, no content and another count of lanes. It stayed ready, and either accepted each file or gave a cause. A no-break space after a key gets only "not valid YAML", with the number of the next line.

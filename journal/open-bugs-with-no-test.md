@@ -21,3 +21,4 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | One project can fill the room for kept values; a fast clock under a long `retention` | Both follow from the code | None has been written yet |
 | Catching up on full hosts refuses publishes; viewers stay away after many deaths | [Runs on 96 hosts](one-region-runs.md) | They take that many machines |
 | A restarted replica gets back too few viewers | [One run](outside-test-of-the-features.md) | It has not been traced |
+| Two publishes got 504 as the feature level rose | [One run of `scripts/upgrade-run`](feature-level.md), which fails on it | It has not been traced |
