@@ -99,6 +99,7 @@ public final class Instance extends Program {
             world.random.split(),
             () -> world.time.nowNanos() / 1_000_000 - machine.wallBehindMillis,
             nowNanos());
+    if (world.sharesRetention) replica.shareRetention();
     this.publishes = new PublishInbox(replica::publish, newBeat(), this::wake);
     world.orders.started(this);
     if (disk.column().count() > 1) {

@@ -62,6 +62,10 @@ public final class World implements AutoCloseable {
   public List<Integer> windowBytes = List.of(1, 1000, 2 << 20);
 
   public final List<Viewer> viewers = new ArrayList<>();
+
+  /** Whether replicas that start from now on tell their neighbours of it, as real ones do. */
+  public boolean sharesRetention;
+
   public final List<Watcher> watchers = new ArrayList<>();
 
   /** How often each kind of thing happened. */
