@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class Mesh implements Endpoint {
   private final Liveness liveness;
   private final Map<ReplicaId, Slot> slots = new LinkedHashMap<>();
   private final List<Channel> channels = new ArrayList<>();
+  private Predicate<ReplicaId> mayDial = _ -> true;
   private boolean isDialling;
   private long tickAtNanos;
 
@@ -76,6 +78,11 @@ public final class Mesh implements Endpoint {
       slot.dialAtNanos = nowNanos + waitNanos(id);
       slots.put(id, slot);
     }
+  }
+
+  /** From now on it dials only these neighbours. It still takes any neighbour's dial. */
+  public void dialOnly(Predicate<ReplicaId> neighbours) {
+    mayDial = neighbours;
   }
 
   /** Call it before any turn. The order of the calls is part of the peer format. */
@@ -133,7 +140,7 @@ public final class Mesh implements Endpoint {
     }
     if (slot.link != null) {
       slot.link.keepAlive(liveness.keepAliveNanos(id), nowNanos);
-    } else if (nowNanos >= slot.dialAtNanos) {
+    } else if (nowNanos >= slot.dialAtNanos && mayDial.test(id)) {
       slot.link = network.dial(id, service);
       slot.isOwnDial = true;
       isDialling = true;

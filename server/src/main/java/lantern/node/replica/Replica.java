@@ -173,6 +173,10 @@ public final class Replica {
     rounds = new ApplyRounds(lanes, homeLanes, consensus::leads, Metronome.of(topology, region));
     var notices = health.control().openChannel();
     upgrade = new Upgrade(self, topology, levels, consensus::foundedAt, notices, wan, nowNanos);
+    // Of two dials that cross, one is closed, and the publishes on it would be left in doubt.
+    health
+        .forwarding()
+        .dialOnly(id -> levels.allows(FeatureLevel.RELEASE_0_6) && self.compareTo(id) < 0);
     health.consensus().deliverTo(consensus);
     health.publishes().deliverTo(publishing);
     health.forwards().deliverTo(publishing);
@@ -252,7 +256,7 @@ public final class Replica {
   /** Acts on all input since the last turn, and returns the latest time for the next. */
   public long turn(long nowNanos) {
     long next = health.turn(nowNanos);
-    if (levels.allows(FeatureLevel.RELEASE_0_6)) health.forwarding().turn(nowNanos);
+    health.forwarding().turn(nowNanos);
     wan.setSlack(health.slackNanos());
     wan.advance(nowNanos);
     callBacks.turn(nowNanos);

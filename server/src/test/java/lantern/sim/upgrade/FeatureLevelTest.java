@@ -9,7 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import lantern.base.admission.Outcome;
 import lantern.base.cluster.Levels;
 import lantern.sim.GatewayHost;
 import lantern.sim.Machine;
@@ -63,6 +65,35 @@ class FeatureLevelTest {
       var waited = awaitRise(world);
       assertTrue(waited.compareTo(TRIAL) >= 0, "it rose after " + waited);
       world.settle();
+    }
+  }
+
+  /** Publishes move to connections of their own then, which both ends may open at once. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void noPublishIsLeftInDoubtAsItRises(long seed) {
+    try (var world = onOldRelease(Settings.of(7).withLanes(8), seed)) {
+      world.machines.forEach(machine -> restart(machine, Levels.Release.THIS));
+      for (var from : world.machines) {
+        for (var to : world.machines)
+          world.wires.path(from, to).extraNanos = ofMillis(10).toNanos();
+      }
+      world.settle().runFor(ofSeconds(15));
+
+      var outcomes = new ArrayList<Outcome>();
+      for (int round = 0; round < 150; round++) {
+        for (var machine : world.machines) {
+          finish(machine);
+          var drafts = world.topics.stream().map(world.author::draft).toList();
+          world.author.publish(machine, drafts, outcomes::addAll);
+        }
+        world.runFor(ofMillis(10));
+      }
+      world.machines.forEach(machine -> assertTrue(levelsOf(machine).allows(NEWEST)));
+      world.runFor(ofSeconds(5));
+
+      long stored = outcomes.stream().filter(Outcome.Stored.class::isInstance).count();
+      assertEquals(150L * world.machines.size() * world.topics.size(), stored);
     }
   }
 
