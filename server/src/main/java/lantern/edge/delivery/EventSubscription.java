@@ -156,6 +156,8 @@ final class EventSubscription extends Subscription {
   }
 
   private void accept(Cursor head) {
+    // The last events are counted from the answer's head, which may have moved since the request.
+    if (inAnyEpoch instanceof Start.Last last) seq = Math.max(seq, last.on(feed.topic, head).seq());
     inAnyEpoch = null;
     search = null;
     answer(new Frame.Subscribed(feed.topic, new Cursor(epoch, seq), head.seq(), quietSince(head)));

@@ -171,6 +171,22 @@ final class WatchTest {
     }
   }
 
+  @Test
+  void eventsThatComeBeforeTheLastAreReadDoNotLengthenTheReplay() {
+    scene.topics.publish(TOPIC, 20);
+    var reader = scene.reader();
+    scene.topics.refusesReads = true;
+    reader.session.subscribe(TOPIC, new Start.Last(3));
+    assertEquals(List.of(), reader.take());
+
+    scene.topics.publish(TOPIC, 2);
+    scene.topics.refusesReads = false;
+    scene.pass(500);
+    assertEquals(
+        List.of("subscribed 19 of 22", "20", "21", "22"),
+        reader.take().stream().filter(it -> !it.equals("LIVE")).toList());
+  }
+
   private Scene.Reader watch(Start held, WatchPace pace) {
     var reader = scene.reader();
     reader.session.subscribe(TOPIC, new Start.Newest(held, pace));
