@@ -1,8 +1,8 @@
 import { type ChildProcess, spawn } from 'node:child_process';
-import { createHmac } from 'node:crypto';
+import { createHmac, randomInt } from 'node:crypto';
 import { once } from 'node:events';
 import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
-import { type AddressInfo, createServer } from 'node:net';
+import { createServer } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
@@ -96,17 +96,28 @@ export async function end(child: ChildProcess, signal?: NodeJS.Signals): Promise
   if (child.kill(signal)) await once(child, 'exit');
 }
 
-const givenPorts = new Set<number>();
+const FIRST_PORT = 12_000;
+const PORTS = 10_000;
 
-/** Never the same one twice, which the kernel may offer until its taker listens. */
+/**
+ * One that stays free while its taker starts or restarts. The kernel hands out none so low, and
+ * other test files keep off it because this one listens on its twin until it exits.
+ */
 export async function freePort(): Promise<number> {
-  const server = createServer();
-  await once(server.listen(0, '127.0.0.1'), 'listening');
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), 'close');
-  if (givenPorts.has(port)) return freePort();
-  givenPorts.add(port);
-  return port;
+  const port = FIRST_PORT + randomInt(PORTS);
+  const listen = async (on: number) => {
+    const server = createServer().listen(on, '127.0.0.1');
+    await once(server, 'listening');
+    return server;
+  };
+  try {
+    (await listen(port + PORTS)).unref();
+    await once((await listen(port)).close(), 'close');
+    return port;
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code !== 'EADDRINUSE') throw error;
+    return freePort();
+  }
 }
 
 export const answers = (url: string) =>
