@@ -14,8 +14,16 @@ stage() {
   {
     echo "== $1: $verdict, in $((SECONDS - began)) s"
     grep -E 'Tests run: .*Skipped: [0-9]+$|^(ℹ|#) (tests|pass|fail) |^[0-9]+ passed, ' "$log" || true
-    [[ $verdict == passed ]] || tail -n 40 "$log"
+    [[ $verdict == passed ]] || failures "$log"
   } >"$log.summary"
+}
+
+# Node ends with each failure and its message, those of known bugs too. Other tools end with theirs.
+failures() {
+  awk '/^✖ failing tests/ { listed = 1; next }
+    /^(test at|==) / { shown = 0 }
+    listed && /^✖/ { shown = !/# known bug/ }
+    shown' "$1" | head -n 80 | grep . || tail -n 40 "$1"
 }
 
 # Fails if any stage did.

@@ -12,8 +12,9 @@ const OUTAGE_MS = 2_000;
 
 /** A stop may take a viewer's connection, but its very next attempt must reach a gateway. */
 function checkSetbacks({ viewers }: Audience, stops: number): void {
-  for (const { kind, setbacks } of viewers) {
-    ok(setbacks <= stops, `${stops} stops cost a ${kind} ${setbacks} connections or attempts`);
+  for (const { kind, setbacks, story } of viewers) {
+    const cost = `${stops} stops cost a ${kind} ${setbacks} connections or attempts`;
+    ok(setbacks <= stops, [cost, ...story].join('\n'));
   }
 }
 

@@ -78,6 +78,8 @@ class Viewer {
   readonly seqs: number[] = [];
   /** The connections that it lost, and its attempts to connect that failed. */
   setbacks = 0;
+  /** What became of each socket, to explain a failure. */
+  readonly story: string[] = [];
   offlineMs = 0;
   #offlineSince: number | undefined = performance.now();
 
@@ -165,6 +167,10 @@ export class Audience {
         constructor(url: string) {
           super(url, { ca });
           if (attempts++ > 0) viewer.setbacks++;
+          const tell = (what: string) => viewer.story.push(`${performance.now() | 0} ms: ${what}`);
+          this.on('open', () => tell('open'))
+            .on('error', ({ message }) => tell(message))
+            .on('close', (code, reason) => tell(`closed with ${code} ${reason}`));
         }
       },
       onState: (state) => viewer.note(state === 'connected'),
