@@ -53,7 +53,8 @@ public final class ConfigFiles {
         List.of(),
         replicas,
         world.topology.laneCounts(),
-        world.topology.layout());
+        world.topology.layout(),
+        world.topology.residency());
   }
 
   public void give(Host host, Supplier<Config> file) {

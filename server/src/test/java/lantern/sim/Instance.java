@@ -99,6 +99,7 @@ public final class Instance extends Program {
             world.random.split(),
             () -> world.time.nowNanos() / 1_000_000 - machine.wallBehindMillis,
             nowNanos());
+    forgetDeletedLanes();
     if (world.sharesRetention) replica.shareRetention();
     this.publishes = new PublishInbox(replica::publish, newBeat(), this::wake);
     world.orders.started(this);
@@ -117,7 +118,11 @@ public final class Instance extends Program {
     indexes.adopt(next.topology(), next.retention());
     replica.adopt(new Retention.Policy(next.retention(), next.maxHold()));
     topology.become(next.topology(), nowNanos());
-    lanes.removeIf(lane -> !topology.has(lane.id().home()));
+    forgetDeletedLanes();
+  }
+
+  private void forgetDeletedLanes() {
+    lanes.removeIf(lane -> !topology.keeps(machine.region, lane.id().home()));
   }
 
   private Lane open(LaneId id) {
@@ -211,6 +216,7 @@ public final class Instance extends Program {
       var source =
           new SliceService.Source(
               topology,
+              machine.region,
               indexes::applied,
               () -> indexes.packedReader(2000),
               new WatchLimit(3000),

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,13 +50,13 @@ public final class Topology {
    * Tells of changes when it is asked. It suits an object that does not last, unlike a follower.
    */
   public final class Changes {
-    private int seen = version;
+    private int seen = version.get();
 
     /** Whether the topology has changed since the last call. */
     public boolean take() {
-      if (seen == version) return false;
-      seen = version;
-      return true;
+      int before = seen;
+      seen = version.get();
+      return seen != before;
     }
   }
 
@@ -63,7 +64,9 @@ public final class Topology {
   private volatile LaneCounts laneCounts;
   private volatile Layout layout;
   private volatile Listing listing;
-  private int version;
+  private volatile Residency residency;
+
+  private final AtomicInteger version = new AtomicInteger();
   private final CopyOnWriteArrayList<Region> regionsView = new CopyOnWriteArrayList<>();
 
   public Topology(SequencedMap<Region, List<ReplicaId>> replicas, int lanesPerHome) {
@@ -76,6 +79,15 @@ public final class Topology {
 
   public Topology(
       SequencedMap<Region, List<ReplicaId>> replicas, LaneCounts laneCounts, Layout layout) {
+    this(replicas, laneCounts, layout, Residency.ANYWHERE);
+  }
+
+  public Topology(
+      SequencedMap<Region, List<ReplicaId>> replicas,
+      LaneCounts laneCounts,
+      Layout layout,
+      Residency residency) {
+    this.residency = residency;
     this.layout = layout;
     this.laneCounts = laneCounts;
     this.listing = list(replicas, Listing.EMPTY);
@@ -104,7 +116,7 @@ public final class Topology {
 
   /** One that lists the same, and changes by itself. */
   public Topology copy() {
-    return new Topology(byRegion(), laneCounts, layout);
+    return new Topology(byRegion(), laneCounts, layout, residency);
   }
 
   /** A new map on each call. */
@@ -119,13 +131,16 @@ public final class Topology {
   /** Lists what the other does, and then runs the followers in the order in which they came. */
   public void become(Topology next, long nowNanos) {
     var listed = next.byRegion();
-    if (next.regions().equals(regions()) && listed.equals(byRegion())) return;
+    if (next.regions().equals(regions())
+        && listed.equals(byRegion())
+        && next.residency.equals(residency)) return;
     var counts = laneCounts;
     for (var home : next.regions()) counts = counts.with(home, next.laneCounts.of(home));
     laneCounts = counts;
     layout = next.layout;
+    residency = next.residency;
     listing = list(listed, listing);
-    version++;
+    version.incrementAndGet();
     for (var follower : List.copyOf(followers)) follower.accept(nowNanos);
   }
 
@@ -163,6 +178,31 @@ public final class Topology {
 
   public boolean has(ReplicaId id) {
     return listing.listedReplicas.contains(id);
+  }
+
+  public Residency residency() {
+    return residency;
+  }
+
+  /**
+   * Whether both are listed, and the region may be sent that home's events. The sender and the
+   * receiver both ask, so one stale config file leaks nothing.
+   */
+  public boolean keeps(Region region, Region home) {
+    return has(region) && has(home) && residency.allows(region, home);
+  }
+
+  public List<Region> homesKeptIn(Region region) {
+    return regions().stream().filter(home -> keeps(region, home)).toList();
+  }
+
+  public List<LaneId> lanesKeptIn(Region region) {
+    return lanes().stream().filter(lane -> keeps(region, lane.home())).toList();
+  }
+
+  /** The home is among them. */
+  public List<Region> regionsKeeping(Region home) {
+    return regions().stream().filter(region -> keeps(region, home)).toList();
   }
 
   public List<ReplicaId> replicas(Region region) {
@@ -203,7 +243,9 @@ public final class Topology {
 
   /** With no other home there is nothing to share out. */
   public List<Column> columns(Region region) {
-    return Column.all(regions().size() == 1 ? 1 : layout.columns(replicas(region).size()));
+    boolean keepsOthers =
+        regions().stream().anyMatch(home -> !home.equals(region) && residency.allows(region, home));
+    return Column.all(keepsOthers ? layout.columns(replicas(region).size()) : 1);
   }
 
   /**
@@ -244,7 +286,8 @@ public final class Topology {
             .sorted(Comparator.comparing(leaders::contains))
             .toList();
     var kept =
-        lanes().stream().filter(it -> !it.home().equals(region) && column.keeps(it.number()));
+        lanesKeptIn(region).stream()
+            .filter(it -> !it.home().equals(region) && column.keeps(it.number()));
     return deal(members, kept.toList().indexOf(lane));
   }
 

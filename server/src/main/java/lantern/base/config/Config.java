@@ -14,6 +14,7 @@ import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
 
 /**
@@ -38,7 +39,8 @@ public record Config(
     List<String> allowedHosts,
     List<Replica> replicas,
     LaneCounts lanes,
-    Layout layout) {
+    Layout layout,
+    Residency residency) {
 
   /** The addresses are unresolved, so that a name is looked up again on each reconnect. */
   public record Replica(
@@ -102,7 +104,7 @@ public record Config(
       regions.computeIfAbsent(
           replica.region(), region -> in(region).stream().map(Replica::id).toList());
     }
-    return new Topology(regions, lanes, layout.forLanes(lanes.most(regions.keySet())));
+    return new Topology(regions, lanes, layout.forLanes(lanes.most(regions.keySet())), residency);
   }
 
   /** For the training run, whose few replicas must do what those of a large region do. */
@@ -119,10 +121,20 @@ public record Config(
         allowedHosts,
         replicas,
         lanes,
-        other);
+        other,
+        residency);
   }
 
-  Config with(Duration retention, Duration maxHold, LaneCounts lanes, List<Replica> replicas) {
+  public Config with(Residency other) {
+    return with(retention, maxHold, lanes, replicas, other);
+  }
+
+  Config with(
+      Duration retention,
+      Duration maxHold,
+      LaneCounts lanes,
+      List<Replica> replicas,
+      Residency residency) {
     return new Config(
         cluster,
         retention,
@@ -135,7 +147,8 @@ public record Config(
         allowedHosts,
         replicas,
         lanes,
-        layout);
+        layout,
+        residency);
   }
 
   /**
@@ -160,6 +173,7 @@ public record Config(
       // A count that 0.5.0 implies adds nothing, for the same reason.
       if (lanes.of(home) != Topology.LANES_PER_HOME) text.append(" " + home + "/" + lanes.of(home));
     }
+    if (!residency.equals(Residency.ANYWHERE)) text.append(ResidencySettings.written(residency));
     return HexFormat.of().toHexDigits(text.toString().hashCode());
   }
 

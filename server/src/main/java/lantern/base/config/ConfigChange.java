@@ -70,10 +70,23 @@ record ConfigChange(Config from, Config to) {
           "the region %s is removed: every event and topic of that home is deleted"
               .formatted(region));
     }
+    all.addAll(residency().deletions());
     return all;
   }
 
-  List<Region> removedRegions() {
+  /** The homes that a region would no longer keep, whether they are removed or narrowed. */
+  List<Region> homesLeaving(Region region) {
+    var next = to.topology();
+    return from.topology().homesKeptIn(region).stream()
+        .filter(home -> !next.keeps(region, home))
+        .toList();
+  }
+
+  private ResidencyChange residency() {
+    return new ResidencyChange(from.topology(), to.topology());
+  }
+
+  private List<Region> removedRegions() {
     var next = to.topology();
     return from.topology().regions().stream().filter(region -> !next.has(region)).toList();
   }
@@ -105,7 +118,11 @@ record ConfigChange(Config from, Config to) {
     }
     replicas.sort(Comparator.comparingInt(replica -> order.indexOf(replica.region())));
     return to.with(
-        longer(Config::retention), longer(Config::maxHold), lanes, List.copyOf(replicas));
+        longer(Config::retention),
+        longer(Config::maxHold),
+        lanes,
+        List.copyOf(replicas),
+        residency().held(order));
   }
 
   /** Throws {@link ConfigException} if the file gives one of these ids to another region. */

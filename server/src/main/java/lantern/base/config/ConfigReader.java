@@ -40,6 +40,8 @@ final class ConfigReader {
         "allowed_origins",
         "allowed_hosts",
         "lanes",
+        "residency",
+        "write_only",
         "regions");
     return new Config(
         cluster(top),
@@ -53,7 +55,8 @@ final class ConfigReader {
         list(top, "allowed_hosts", Notation::hostName),
         replicas(top.get("regions")),
         top.find("lanes").map(it -> lanes(it, top.get("regions"))).orElse(LaneCounts.UNSTATED),
-        Layout.DEFAULT);
+        Layout.DEFAULT,
+        ResidencySettings.read(top));
   }
 
   private static LaneCounts lanes(Setting lanes, Setting regions) {

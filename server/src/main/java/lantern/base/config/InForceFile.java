@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import lantern.base.cluster.Residency;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.Yaml;
 
@@ -28,7 +29,9 @@ public final class InForceFile {
 
   /** What was last in force, or else the file. A folder of another cluster is refused later. */
   public Config formerOr(Config file) {
-    if (!Files.exists(path)) return file;
+    // An index with no record is of 0.5.0, which kept every home.
+    if (!Files.exists(path))
+      return Files.exists(path.resolveSibling("index")) ? file.with(Residency.ANYWHERE) : file;
     try {
       var former = Config.load(path);
       return former.cluster().equals(file.cluster()) ? former : file;
@@ -78,6 +81,7 @@ public final class InForceFile {
     var lanes = new LinkedHashMap<String, Integer>();
     config.replicas().forEach(it -> lanes.put(it.region().name(), config.lanes().of(it.region())));
     top.put("lanes", lanes);
+    top.putAll(ResidencySettings.written(config.residency()));
     top.put("regions", regions);
     // These are required, and come last, so a record that is cut short is not valid.
     List.of("auth", "client_tls", "peer_tls").forEach(unused -> top.put(unused, "none"));

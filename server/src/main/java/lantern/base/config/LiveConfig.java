@@ -29,7 +29,7 @@ public final class LiveConfig implements Supplier<Config> {
     /** Those of every home, as far as its logs show. */
     Set<ReplicaId> voters();
 
-    /** Whether that region may go with no order. A gateway takes its replicas' word for it. */
+    /** Whether that home may go with no order. A gateway takes its replicas' word for it. */
     boolean isRemoved(Region region);
 
     /** If it throws, the former config is still in force, and the call is made again later. */
@@ -70,6 +70,11 @@ public final class LiveConfig implements Supplier<Config> {
     this.lastRead = file;
     this.inForce = new InForce(new ConfigChange(former, file).held(), file, Optional.empty());
     noteTaken();
+  }
+
+  /** How a pending deletion starts, if it narrows that home's residency. */
+  public static String narrowing(Region home) {
+    return "the residency of " + home + " narrows: ";
   }
 
   @Override
@@ -119,7 +124,7 @@ public final class LiveConfig implements Supplier<Config> {
     boolean mayDelete =
         self.isPresent()
             ? file.equals(ordered)
-            : change.removedRegions().stream().allMatch(subject::isRemoved);
+            : change.homesLeaving(region).stream().allMatch(subject::isRemoved);
     var next = new InForce(mayDelete ? file : change.held(), file, Optional.empty());
     if (next.equals(inForce)) return;
     ConfigChange.requireSameRegions(everListed.values(), file);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,9 +171,15 @@ public final class Attendee {
 
   /** Leaves the room of that roster, and tells the client why. */
   void expel(String roster, ErrorCode code, String message) {
+    expel(roster, new Frame.Failure(code, message, roster));
+  }
+
+  void expel(String roster, Frame.Failure why) {
     if (!(find(it -> it.roster.name().equals(roster)) instanceof Joined room)) return;
     leave(room);
-    if (connection != null) connection.refuseJoin(room.topic.name(), code, message);
+    if (connection == null) return;
+    connection.refuseJoin(
+        new Frame.Failure(why.code(), why.message(), room.topic.name(), why.regions()));
   }
 
   void leave(Tab tab) {

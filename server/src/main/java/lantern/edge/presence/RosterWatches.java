@@ -44,9 +44,13 @@ public final class RosterWatches {
     this.attendee = new Attendee(presence, this, person);
   }
 
-  public void refuseJoin(String topic, ErrorCode code, String message) {
-    refusals.add(new Frame.Failure(code, message, topic));
-    session.say(refusals.getLast());
+  void refuseJoin(String topic, ErrorCode code, String message) {
+    refuseJoin(new Frame.Failure(code, message, topic));
+  }
+
+  public void refuseJoin(Frame.Failure why) {
+    refusals.add(why);
+    session.say(why);
   }
 
   /** Call it with each of the session's frames. If it takes one, that must not be sent. */
@@ -60,9 +64,11 @@ public final class RosterWatches {
         if (attendee.take(it.topic(), it.data()) instanceof Topic to) wire.putRoster(to, it.data());
       }
       case Frame.Failure it when refusals.remove(it) -> wire.putRefusedJoin(it);
-      case Frame.Failure(ErrorCode code, String message, String topic)
-          when topic != null && code != ErrorCode.BAD_TOPIC && isHidden(topic) ->
-          attendee.expel(topic, code, message);
+      case Frame.Failure it
+          when it.topic() instanceof String topic
+              && it.code() != ErrorCode.BAD_TOPIC
+              && isHidden(topic) ->
+          attendee.expel(topic, it);
       default -> {
         return frame instanceof Frame.Unsubscribed(String topic) && unwatched.remove(topic);
       }

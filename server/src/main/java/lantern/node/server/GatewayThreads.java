@@ -57,6 +57,7 @@ final class GatewayThreads {
         topology ->
             new SliceService.Source(
                 topology,
+                topology.regionOf(self),
                 indexes::applied,
                 () -> indexes.packedReader(() -> pageBudgetBytes),
                 watches,

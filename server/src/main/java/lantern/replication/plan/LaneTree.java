@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
 import lantern.replication.plan.RoutePlan.Route;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ final class LaneTree {
   /** A parent that is behind is usually catching up, so only this part of its lag counts. */
   private static final double LAG_WEIGHT = 0.1;
 
-  /** The lane in one region. */
+  /** The lane in one region. One that does not keep it is its own parent, like the home. */
   private static final class Node {
     long forgivenAtNanos;
     boolean isKnown;
@@ -36,10 +37,10 @@ final class LaneTree {
     int advised;
     double lagMillis;
 
-    Node(int home, long nowNanos) {
+    Node(int parent, long nowNanos) {
       forgivenAtNanos = nowNanos;
-      reported = home;
-      advised = home;
+      reported = parent;
+      advised = parent;
     }
   }
 
@@ -51,13 +52,16 @@ final class LaneTree {
   private final LaneDemand demand;
   private long movedAtNanos;
 
-  LaneTree(LaneId lane, List<Region> regions, List<Outbound> outbound, long nowNanos) {
+  LaneTree(LaneId lane, Topology topology, List<Outbound> outbound, long nowNanos) {
     this.lane = lane;
-    this.regions = regions;
+    this.regions = topology.regions();
     this.outbound = outbound;
     this.home = regions.indexOf(lane.home());
     this.nodes = new Node[regions.size()];
-    Arrays.setAll(nodes, _ -> new Node(home, nowNanos));
+    Arrays.setAll(
+        nodes,
+        region ->
+            new Node(topology.keeps(regions.get(region), lane.home()) ? home : region, nowNanos));
     this.demand = new LaneDemand(nowNanos);
     this.movedAtNanos = nowNanos - FORGIVE_NANOS;
   }
@@ -78,9 +82,15 @@ final class LaneTree {
   /** Until a region reports, it is taken to have followed the last planner's advice. */
   void assume(Route route) {
     if (!route.lane().equals(lane) || route.region().equals(lane.home())) return;
-    var node = nodes[regions.indexOf(route.region())];
-    node.reported = regions.indexOf(route.advised());
-    node.advised = node.reported;
+    int region = regions.indexOf(route.region());
+    int parent = regions.indexOf(route.advised());
+    if (isInTree(region) && isInTree(parent))
+      nodes[region].advised = nodes[region].reported = parent;
+  }
+
+  /** A region with another config file may report a parent that is not. */
+  private boolean isInTree(int region) {
+    return region == home || nodes[region].advised != region;
   }
 
   /** A region that reports nothing is taken to pull as it last did, and is not moved. */
@@ -90,7 +100,8 @@ final class LaneTree {
     double leastLagMillis = Double.POSITIVE_INFINITY;
     for (int region = 0; region < nodes.length; region++) {
       var survey = surveys[region];
-      var feed = survey == null ? null : survey.feeds().get(lane);
+      var feed = survey == null || !isInTree(region) ? null : survey.feeds().get(lane);
+      if (feed != null && !isInTree(regions.indexOf(feed.parent()))) feed = null;
       if (region == home) atHome = feed;
       else if (feed != null) read(feed, region, nowNanos);
       nodes[region].isKnown = feed != null;
@@ -105,8 +116,8 @@ final class LaneTree {
   /** Adds what this tree sends through each link [from][to] and egress [from][from]. */
   void addLoads(double[][] loads) {
     for (int region = 0; region < nodes.length; region++) {
-      if (region == home) continue;
       int parent = nodes[region].advised;
+      if (parent == region) continue;
       loads[parent][region] += demand.rate();
       loads[parent][parent] += demand.rate();
     }
@@ -167,7 +178,7 @@ final class LaneTree {
         movedAtNanos = nowNanos;
         node.forgivenAtNanos = Math.max(node.forgivenAtNanos, nowNanos) + FORGIVE_NANOS;
       }
-      if (node.reported == home && node.advised == home) continue;
+      if (!isInTree(region) || (node.reported == home && node.advised == home)) continue;
       var present = regions.get(node.reported);
       routes.add(new Route(lane, regions.get(region), present, regions.get(node.advised)));
     }

@@ -50,7 +50,7 @@ final class Planner {
     this.laneCounts = topology.laneCounts();
     this.hopefulAtNanos = nowNanos;
     regions.forEach(_ -> outbound.add(new Outbound(regions.size(), nowNanos)));
-    topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, regions, outbound, nowNanos)));
+    topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, topology, outbound, nowNanos)));
     last.routes().forEach(route -> trees.forEach(tree -> tree.assume(route)));
     for (var known : last.bottlenecks()) {
       var to = known.to() == null ? known.from() : known.to();

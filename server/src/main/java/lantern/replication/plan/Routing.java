@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
 import lantern.base.peer.Channel;
 import lantern.base.peer.Endpoint;
@@ -68,6 +69,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private RoutePlan plan = RoutePlan.NONE;
   private List<Region> heard = List.of();
   private List<Region> regions = List.of();
+  private Residency residency = Residency.ANYWHERE;
   private boolean hasPlan;
   private long planAtNanos;
   private long surveyedAtNanos;
@@ -93,7 +95,8 @@ public final class Routing implements Endpoint, Wan.Listener {
 
   /** A new planner starts from the last plan, so the routes among the regions that stay do too. */
   private void relist() {
-    if (regions.equals(topology.regions())) return;
+    if (regions.equals(topology.regions()) && residency.equals(topology.residency())) return;
+    residency = topology.residency();
     regions = topology.regions();
     planner = null;
     plan = plan.among(regions);

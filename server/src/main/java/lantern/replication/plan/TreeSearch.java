@@ -11,7 +11,8 @@ import java.util.List;
  * a price for each resource, which rises steeply as that fills. One lane at a time swaps an edge of
  * its tree for another, for as long as that lowers the total.
  *
- * <p>Regions are numbered, and a tree gives each one's parent. The home is its own.
+ * <p>Regions are numbered, and a tree gives each one's parent. The home is its own, and so is a
+ * region that does not keep the lane.
  */
 final class TreeSearch {
   /**
@@ -105,6 +106,7 @@ final class TreeSearch {
       int[] tree = best;
       for (int child = 0; child < regions; child++) {
         for (int parent = 0; parent < regions; parent++) {
+          if (tree[child] == child || (tree[parent] == parent && parent != lane.home)) continue;
           // The new edge closes a loop with the way up from the child. Any edge of that may go.
           for (int top = child; !isBelow(tree, parent, top); top = tree[top]) {
             int[] swapped = swap(tree, parent, child, top);
@@ -137,8 +139,8 @@ final class TreeSearch {
     double millis = 0;
     int[] children = new int[regions];
     for (int child = 0; child < regions; child++) {
-      if (child == lane.home) continue;
       int parent = tree[child];
+      if (parent == child) continue;
       millis += delayFromHome(lane, tree, child) + lane.edgeMillis[parent][child];
       if (parent != lane.tree[child]) millis += lane.moveMillis[parent][child];
       children[parent]++;
@@ -188,7 +190,7 @@ final class TreeSearch {
 
   private void load(Lane lane, int[] tree, int times) {
     for (int child = 0; child < regions; child++) {
-      if (child == lane.home) continue;
+      if (tree[child] == child) continue;
       loads[tree[child]][child] += times * lane.rate;
       loads[tree[child]][tree[child]] += times * lane.rate;
     }
