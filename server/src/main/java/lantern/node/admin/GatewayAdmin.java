@@ -98,7 +98,7 @@ public final class GatewayAdmin {
   }
 
   private List<Reading.Lag> lags() {
-    return Reading.Lag.all(parts.config.get(), parts.freshness);
+    return Reading.Lag.all(parts.config.get(), parts.region, parts.freshness);
   }
 
   private GatewayState state(UpstreamReport upstream) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.config.LiveConfig;
 import lantern.node.replica.Controls.Change;
 
 /**
@@ -54,6 +55,14 @@ public record MovePlan(List<String> obstacles, List<Change> steps) {
         .flatMap(it -> it.states().stream())
         .filter(it -> !it.configId().equals(configId))
         .forEach(it -> obstacles.add(it.replica() + " has not taken up this config file"));
+    // The old site's region would go on being sent the events of a home that has left it.
+    if (view.regions().stream()
+        .flatMap(it -> it.states().stream())
+        .flatMap(it -> it.configPending().stream())
+        .anyMatch(it -> it.startsWith(LiveConfig.narrowing(home)))) {
+      obstacles.add(
+          "the residency list of " + home + " is not yet in force; run `lantern config apply`");
+    }
     var steps = new ArrayList<Change>();
     to.forEach(id -> steps.add(new Change.Add(id)));
     leaving.forEach(id -> steps.add(new Change.Remove(new ReplicaId(id))));

@@ -57,8 +57,8 @@ record Reading(
    * @param behind empty if the home was never heard
    */
   record Lag(Region home, Optional<Duration> behind, boolean cutOff) {
-    static List<Lag> all(Config config, Freshness freshness) {
-      return config.topology().regions().stream()
+    static List<Lag> all(Config config, Region region, Freshness freshness) {
+      return config.topology().homesKeptIn(region).stream()
           .map(home -> of(home, freshness.of(home), System.nanoTime()))
           .toList();
     }

@@ -58,15 +58,16 @@ public final class ReplicaProbe {
   Reading read() throws Stuck {
     var inForce = parts.config().inForce();
     Config config = inForce.config();
+    var region = config.replica(parts.self()).region();
     ReplicaReport report = report();
     long nowNanos = System.nanoTime();
     return new Reading(
         inForce,
-        config.replica(parts.self()).region(),
+        region,
         Duration.ofNanos(nowNanos - startedNanos),
         notReady(report),
         report,
-        Reading.Lag.all(config, parts.freshness()),
+        Reading.Lag.all(config, region, parts.freshness()),
         parts.gateway().get(),
         parts.gateways().get(),
         parts.departedGateways().get().stream()

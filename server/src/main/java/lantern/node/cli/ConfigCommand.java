@@ -23,8 +23,8 @@ final class ConfigCommand {
   @Command(
       description = {
         "Say what the changed config file deletes, and then delete it.",
-        "Replicas take up a changed file by themselves. Only a shorter retention or max_hold, or a"
-            + " removed region, waits for this order. It is safe to run this again.",
+        "Replicas take up a changed file by themselves. Only a shorter retention or max_hold, a"
+            + " narrower residency, or a removed region, waits for this order. It is safe to run this again.",
         Credentials.ADMIN_HELP
       })
   int apply(@Mixin ConfigOption configOption) throws InterruptedException {
@@ -47,6 +47,12 @@ final class ConfigCommand {
         return 1;
       }
       var pending = states(answers).flatMap(it -> it.configPending().stream()).distinct().toList();
+      if (narrowsResidency(config, pending)
+          && !client.view(Credentials.forAdmin(config)).upgrade().hasFinished()) {
+        System.err.println(
+            "lantern: nothing was applied. An earlier release would ignore residency, so first run `lantern upgrade finish`.");
+        return 1;
+      }
       pending.forEach(what -> System.out.println("Applying: " + Terminal.oneLine(what)));
       if (!pending.isEmpty()) {
         client.applyConfig(Credentials.forAdmin(config));
@@ -67,6 +73,12 @@ final class ConfigCommand {
           answers.size() - left.size(), answers.size());
       return 1;
     }
+  }
+
+  private static boolean narrowsResidency(Config config, List<String> pending) {
+    return config.topology().regions().stream()
+        .map(LiveConfig::narrowing)
+        .anyMatch(start -> pending.stream().anyMatch(it -> it.startsWith(start)));
   }
 
   /** Gives the answers once all that have a state are so, or patience has run out. */

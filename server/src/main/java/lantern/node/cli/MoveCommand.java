@@ -63,6 +63,11 @@ final class MoveCommand implements Callable<Integer> {
       System.err.println("lantern: no vote was moved. See `lantern status`.");
       return 1;
     }
+    if (config.residency().hasList(region)) {
+      System.out.printf(
+          "The events of %s are kept only in %s. Lantern takes your word that %s stand where they may be kept.%n",
+          region, config.topology().regionsKeeping(region), to);
+    }
     for (var step : plan.steps()) {
       String done =
           step instanceof Change.Add(var id)
