@@ -1,5 +1,6 @@
 package lantern.edge.delivery;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import lantern.base.cluster.Region;
@@ -73,7 +74,15 @@ public sealed interface Frame {
 
   record Status(Region home, State state, OptionalLong lagMillis) implements Frame {}
 
-  record Failure(ErrorCode code, String message, @Nullable String topic) implements Frame {}
+  /**
+   * @param regions where to ask instead, with {@code wrong_region}
+   */
+  record Failure(ErrorCode code, String message, @Nullable String topic, List<Region> regions)
+      implements Frame {
+    public Failure(ErrorCode code, String message, @Nullable String topic) {
+      this(code, message, topic, List.of());
+    }
+  }
 
   record Authed(OptionalLong expiresInMillis) implements Frame {}
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import lantern.base.cluster.Region;
 import lantern.base.seal.SealDesk;
@@ -141,6 +142,11 @@ public final class Session extends Bag.Member {
   /** Replaces what the client may read. No further event is sent on a topic that it has lost. */
   public void permit(Predicate<Topic> topics) {
     subscriptions.permit(topics);
+  }
+
+  /** Ends every other subscription, each with its refusal. */
+  public void keepOnly(Predicate<Topic> topics, Function<Topic, Frame> refusal) {
+    subscriptions.keepOnly(topics, refusal);
   }
 
   /** Its requests wait until {@link #clear}, while its token is held against revocations. */

@@ -51,7 +51,7 @@ final class Subscriptions {
     keepOnly(topic -> homes.test(topic.home()), Subscriptions::notCleared);
   }
 
-  private void keepOnly(Predicate<Topic> topics, Function<Topic, Frame> refusal) {
+  void keepOnly(Predicate<Topic> topics, Function<Topic, Frame> refusal) {
     for (Subscription subscription : List.copyOf(all())) {
       Topic topic = subscription.feed.topic;
       if (topics.test(topic)) continue;

@@ -273,7 +273,7 @@ final class EventStream extends Subscriber {
   @Override
   void refuse(Refusal refusal) {
     if (closing) return;
-    send(new Frame.Failure(refusal.code(), refusal.advice(), null));
+    send(refusal.asFrame(null));
     close(Retry.SLOW);
   }
 

@@ -45,7 +45,6 @@ import lantern.edge.port.protocol.ReplyQueue;
 import lantern.edge.port.protocol.RequestDecoder;
 import lantern.edge.port.protocol.RevokeBody;
 import lantern.edge.port.protocol.SealHeader;
-import lantern.edge.port.protocol.TopicNames;
 import lantern.edge.port.publishing.Publishes;
 import lantern.edge.port.publishing.Screen;
 import lantern.edge.port.publishing.Upload;
@@ -314,7 +313,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
       case "/v1/homes" -> {
         requireGetOrHead(request);
         authenticate(request);
-        exchange.answer(new TopicNames(shard.parts.topology()).homes());
+        exchange.answer(shard.names.homes());
       }
       case "/v1/client.js" -> {
         requireGetOrHead(request);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import lantern.base.cluster.Topology;
 import lantern.edge.delivery.Delivery;
 import lantern.edge.delivery.Tally;
 import lantern.edge.port.limits.ClientAdmission;
@@ -66,6 +67,7 @@ final class Shard {
 
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(Screen.PEEK_BYTES);
   private final WriteBuffer writeBuffer;
+  private final Topology.Changes configChanges;
   private final Lobby<Arrival> lobby;
   private final ArrayDeque<Valve> pipelines = new ArrayDeque<>();
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -98,10 +100,11 @@ final class Shard {
         new ReloadTurns(() -> limits.shards() * replicasInCluster(), new SplittableRandom());
     this.writeBuffer =
         new WriteBuffer(limits.unsentBytes(), limits.spillBytes(), spill, this::execute);
-    this.names = new TopicNames(parts.topology());
+    this.names = new TopicNames(parts.topology(), parts.region());
+    this.configChanges = parts.topology().changes();
     this.revocations =
         new Revocations(
-            () -> parts.topology().regions(),
+            () -> parts.topology().homesKeptIn(parts.region()),
             parts.topics(),
             parts.freshness(),
             limits.revocationBytes(),
@@ -195,6 +198,7 @@ final class Shard {
     delivery.setLinger(
         pressure.lingerNanos(delivery.takeLiveTurns(), nowNanos), Pressure.WRITE_NANOS);
     subscribers.dismissSome(admission.dismissalsPerTick.getAsLong());
+    if (configChanges.take()) subscribers.endTopicsKeptElsewhere(names);
     tally = delivery.tally();
     publishes.replies.report(nowNanos);
     wake();

@@ -10,8 +10,10 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import lantern.base.access.Verdict;
+import lantern.edge.delivery.Session;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.TopicNames;
 
 /** One shard's subscribers, and what ends them from our side: tokens, drains and falling behind. */
 final class Subscribers {
@@ -52,6 +54,18 @@ final class Subscribers {
       else noteExpiry(member.expiresAtEpochMillis());
     }
     expired.forEach(member -> member.refuse(Refusal.unauthorized(Verdict.EXPIRED)));
+  }
+
+  /** Call it once a home's residency may have narrowed. */
+  void endTopicsKeptElsewhere(TopicNames names) {
+    var residency = names.topology().residency();
+    if (names.topology().regions().stream().allMatch(names::serves)) return;
+    for (Subscriber member : members) {
+      if (!(member.session() instanceof Session session)) continue;
+      session.keepOnly(
+          topic -> residency.allows(names.region(), topic.home()),
+          topic -> names.wrongRegion(topic.home()).asFrame(topic.name()));
+    }
   }
 
   /** Sends away that many, but only a part at a time, since the rest may then be served in time. */

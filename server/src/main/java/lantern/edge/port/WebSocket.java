@@ -296,7 +296,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
                     session::unsubscribe, () -> session.say(new Frame.Unsubscribed(name)));
       }
     } catch (Refusal refusal) {
-      if (authenticated) session.say(new Frame.Failure(refusal.code(), refusal.advice(), null));
+      if (authenticated) session.say(refusal.asFrame(null));
       else refuse(noToken());
     }
     holdBackIfFlooded();
@@ -306,7 +306,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     try {
       session.subscribe(shard.names.resolve(name), start);
     } catch (Refusal refusal) {
-      session.say(new Frame.Failure(refusal.code(), refusal.advice(), name));
+      session.say(refusal.asFrame(name));
     }
   }
 

@@ -118,7 +118,7 @@ class RandomReadersTest {
           assertEquals(false, asked.get(named(name)).poll());
           cursors.remove(named(name));
         }
-        case Frame.Failure(ErrorCode code, _, String name) -> {
+        case Frame.Failure(ErrorCode code, _, String name, _) -> {
           assertEquals(true, asked.get(named(name)).poll());
           assertEquals(code == ErrorCode.ALREADY_SUBSCRIBED, cursors.containsKey(named(name)));
         }

@@ -169,7 +169,8 @@ class ParsersTest {
   }
 
   static PublishBody parse(byte[] body) throws Refusal {
-    return PublishBody.parse(body, body.length, new TopicNames(Port.TOPOLOGY));
+    return PublishBody.parse(
+        body, body.length, new TopicNames(Port.TOPOLOGY, Port.TOPOLOGY.regions().getFirst()));
   }
 
   private static String event(String data, String more) {

@@ -38,7 +38,8 @@ public record HttpReply(int status, String headers, byte[] body) {
   }
 
   public static HttpReply of(Refusal refusal) {
-    var json = error(new JsonWriter().open('{'), refusal.code(), refusal.advice()).close('}');
+    var json = error(new JsonWriter().open('{'), refusal.code(), refusal.advice());
+    json.member("regions", refusal.regions()).close('}');
     return json(refusal.code().httpStatus(), json).with(refusal.headers());
   }
 

@@ -3,8 +3,10 @@ package lantern.edge.port.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import lantern.base.cluster.Region;
 
 /** Builds one line of JSON, and puts in the commas. */
 public final class JsonWriter {
@@ -56,6 +58,14 @@ public final class JsonWriter {
 
   JsonWriter member(String name, boolean value) {
     return name(name).ascii(Boolean.toString(value));
+  }
+
+  /** Left out if there are none. Their names need no escapes. */
+  JsonWriter member(String name, List<Region> regions) {
+    if (regions.isEmpty()) return this;
+    name(name).open('[');
+    regions.forEach(region -> rawElement('"' + region.name() + '"'));
+    return close(']');
   }
 
   /** A member whose value is JSON already. */

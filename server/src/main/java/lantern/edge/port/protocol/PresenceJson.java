@@ -35,7 +35,7 @@ public final class PresenceJson {
       }
       to.attendee.join(topic, id, new String(join.state(), UTF_8));
     } catch (Refusal refusal) {
-      to.refuseJoin(join.topic(), refusal.code(), refusal.advice());
+      to.refuseJoin(refusal.asFrame(join.topic()));
     }
   }
 
@@ -50,6 +50,7 @@ public final class PresenceJson {
   /** It names its request, since the same topic may be subscribed to as well. */
   public static FrameJson refusedJoin(Frame.Failure why) {
     var json = about("error", String.valueOf(why.topic())).member("request", "join");
+    json.member("regions", why.regions());
     return FrameJson.ofUnclosed(HttpReply.error(json, why.code(), why.message()).toBytes());
   }
 

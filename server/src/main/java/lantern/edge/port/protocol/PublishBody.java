@@ -37,7 +37,7 @@ public record PublishBody(List<Draft> drafts, boolean isArray) {
       try {
         drafts.add(draft(json, names));
       } catch (Refusal refusal) {
-        throw new Refusal(refusal.code(), "at index " + drafts.size() + ": " + refusal.advice());
+        throw refusal.atIndex(drafts.size());
       }
     }
     if (drafts.isEmpty()) throw Refusal.badRequest("an array needs at least one event");

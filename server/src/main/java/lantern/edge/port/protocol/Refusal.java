@@ -1,7 +1,11 @@
 package lantern.edge.port.protocol;
 
+import java.util.List;
 import lantern.base.access.Verdict;
+import lantern.base.cluster.Region;
 import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
+import org.jspecify.annotations.Nullable;
 
 /** Input that gets an error. It is an answer and no fault, so it has no stack trace. */
 public final class Refusal extends Exception {
@@ -10,19 +14,21 @@ public final class Refusal extends Exception {
   private final ErrorCode code;
   private final String advice;
   private final String headers;
+  private final transient List<Region> regions;
 
   /**
    * @param advice what was wrong, and what to do
    */
   public Refusal(ErrorCode code, String advice) {
-    this(code, advice, "");
+    this(code, advice, "", List.of());
   }
 
-  private Refusal(ErrorCode code, String advice, String headers) {
+  private Refusal(ErrorCode code, String advice, String headers, List<Region> regions) {
     super(advice, null, false, false);
     this.code = code;
     this.advice = advice;
     this.headers = headers;
+    this.regions = regions;
   }
 
   public static Refusal badRequest(String advice) {
@@ -42,7 +48,30 @@ public final class Refusal extends Exception {
 
   static Refusal wrongMethod(String allowed) {
     return new Refusal(
-        ErrorCode.METHOD_NOT_ALLOWED, "this path takes " + allowed, "allow: " + allowed + "\r\n");
+        ErrorCode.METHOD_NOT_ALLOWED,
+        "this path takes " + allowed,
+        "allow: " + allowed + "\r\n",
+        List.of());
+  }
+
+  static Refusal wrongRegion(Region home, List<Region> regions) {
+    String advice =
+        "this region does not serve the topics of %s; connect to one of %s"
+            .formatted(home, regions);
+    return new Refusal(ErrorCode.WRONG_REGION, advice, "", regions);
+  }
+
+  /** The same, said of one element of an array. */
+  Refusal atIndex(int index) {
+    return new Refusal(code, "at index " + index + ": " + advice, headers, regions);
+  }
+
+  public Frame.Failure asFrame(@Nullable String topic) {
+    return new Frame.Failure(code, advice, topic, regions);
+  }
+
+  List<Region> regions() {
+    return regions;
   }
 
   /** Whole lines, for when HTTP carries it. */

@@ -1,26 +1,47 @@
 package lantern.edge.port.protocol;
 
+import java.util.List;
+import java.util.stream.Stream;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 
-/** Turns a client's text into a topic of one of this cluster's homes. */
-public record TopicNames(Topology topology) {
+/** Turns a client's text into a topic of one of the homes that this region keeps. */
+public record TopicNames(Topology topology, Region region) {
   public Topic resolve(String name) throws Refusal {
     Topic topic = Topic.parse(name).orElseThrow(() -> new Refusal(ErrorCode.BAD_TOPIC, Topic.RULE));
     if (topic.isHidden()) {
       throw new Refusal(ErrorCode.BAD_TOPIC, "the segment _lantern is the server's; use another");
     }
-    if (!topology.has(topic.home())) {
-      String advice = "a topic starts with its home, one of " + topology.regions();
-      throw new Refusal(ErrorCode.UNKNOWN_HOME, advice);
-    }
-    return topic;
+    if (serves(topic.home())) return topic;
+    if (topology.has(topic.home())) throw wrongRegion(topic.home());
+    String advice = "a topic starts with its home, one of " + topology.regions();
+    throw new Refusal(ErrorCode.UNKNOWN_HOME, advice);
+  }
+
+  public boolean serves(Region home) {
+    return topology.keeps(region, home);
+  }
+
+  public Refusal wrongRegion(Region home) {
+    return Refusal.wrongRegion(home, regionsServing(home));
   }
 
   public HttpReply homes() {
-    var json = new JsonWriter().open('{').name("homes").open('[');
-    topology.regions().forEach(home -> json.rawElement('"' + JsonWriter.escape(home.name()) + '"'));
-    return HttpReply.json(200, json.close(']').close('}'));
+    var json = new JsonWriter().open('{').member("homes", topology.regions());
+    var listed = topology.regions().stream().filter(topology.residency()::hasList).toList();
+    if (!listed.isEmpty()) {
+      json.name("residency").open('{');
+      listed.forEach(home -> json.member(home.name(), regionsServing(home)));
+      json.close('}');
+    }
+    return HttpReply.json(200, json.close('}'));
+  }
+
+  private List<Region> regionsServing(Region home) {
+    return Stream.concat(Stream.of(home), topology.regionsKeeping(home).stream())
+        .distinct()
+        .toList();
   }
 }

@@ -122,7 +122,7 @@ public final class PublishReplies {
           failed(
               about(topic, json),
               ErrorCode.NOT_READY,
-              "not stored: a writer can be named, or a value kept, once every listed replica and every gateway runs"
+              "not stored: a writer can be named, a value kept, or a residency list upheld, once every listed replica and every gateway runs"
                   + " Lantern 0.6.0 or later. See `lantern status`, and after an upgrade run"
                   + " `lantern upgrade finish`");
       case Outcome.Refused.OVERLOADED -> shed(json, topic, Refusals.CAPACITY, PAST_CAPACITY);

@@ -89,7 +89,7 @@ public final class Publishes {
       Counters results,
       ScheduledExecutorService loop,
       boolean isForPublishers) {
-    this.names = new TopicNames(topology);
+    this.names = new TopicNames(topology, region);
     this.homes = topology.regionsView();
     this.admission = admission;
     this.loop = loop;
@@ -134,7 +134,7 @@ public final class Publishes {
   public void revoke(Upload upload, Exchange exchange, Asker asker) throws Refusal {
     take(upload);
     var call =
-        new RevokeCall(homes, admission.meters.revocations, reply -> asker.answer(exchange, reply));
+        new RevokeCall(names, admission.meters.revocations, reply -> asker.answer(exchange, reply));
     Grant grant = upload.grant();
     whenJudged(
         new Call(upload, exchange, asker),

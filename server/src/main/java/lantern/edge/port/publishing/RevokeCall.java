@@ -14,19 +14,22 @@ import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.JsonWriter;
 import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.protocol.RevokedTokens;
+import lantern.edge.port.protocol.TopicNames;
 import lantern.edge.revocation.Revocation;
 
 /** One request to {@code POST /v1/revoke}. It is answered once every home has been tried. */
 final class RevokeCall {
   private static final String STORED = "stored";
 
+  private final TopicNames names;
   private final List<Region> homes;
   private final RevocationMeters meters;
   private final Consumer<HttpReply> caller;
   private final Map<Region, String> results = new HashMap<>();
 
-  RevokeCall(List<Region> homes, RevocationMeters meters, Consumer<HttpReply> caller) {
-    this.homes = homes;
+  RevokeCall(TopicNames names, RevocationMeters meters, Consumer<HttpReply> caller) {
+    this.names = names;
+    this.homes = names.topology().regions();
     this.meters = meters;
     this.caller = caller;
   }
@@ -35,7 +38,11 @@ final class RevokeCall {
       throws Refusal {
     long askedAtNanos = System.nanoTime();
     var bars = new HashMap<Region, ErrorCode>();
-    for (Region home : homes) revoked.barToWriter(by, home).ifPresent(bar -> bars.put(home, bar));
+    for (Region home : homes) {
+      // Each revocation goes to every home, so this region's own stands in for one that it lacks.
+      var judge = names.serves(home) ? home : names.region();
+      revoked.barToWriter(by, judge).ifPresent(bar -> bars.put(home, bar));
+    }
     bars.forEach((home, bar) -> note(home, JsonWriter.wireName(bar)));
     for (Region home : homes) {
       if (bars.containsKey(home)) continue;
