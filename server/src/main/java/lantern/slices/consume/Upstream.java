@@ -156,7 +156,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
     return new Upstream(
         parts,
         consumer,
-        () -> Share.all(consumer, region, topology.lanes()),
+        () -> Share.all(consumer, region, topology.lanesKeptIn(region)),
         () -> topology.replicas(region),
         census,
         nowNanos);
@@ -171,7 +171,9 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
     return new Upstream(
         parts,
         consumer,
-        () -> Share.all(consumer, region, topology.lanes().stream().filter(isTaken).toList()),
+        () ->
+            Share.all(
+                consumer, region, topology.lanesKeptIn(region).stream().filter(isTaken).toList()),
         () -> topology.neighbours(self),
         () -> Census.NONE,
         nowNanos);

@@ -66,6 +66,7 @@ public final class SliceService implements Endpoint {
    */
   public record Source(
       Topology topology,
+      Region region,
       Function<LaneId, AppliedLane> lanes,
       Supplier<Topics.Reader> readers,
       WatchLimit watches,
@@ -202,7 +203,10 @@ public final class SliceService implements Endpoint {
     dropThoseWhoLeft(nowNanos);
     attached = gateways.values().stream().flatMap(one -> one.attached().stream()).toList();
     var homes = new LinkedHashMap<Region, SliceReply.Home>();
-    source.topology.regions().forEach(home -> homes.put(home, standingWith(home, nowNanos)));
+    source
+        .topology
+        .homesKeptIn(source.region)
+        .forEach(home -> homes.put(home, standingWith(home, nowNanos)));
     var consumers = source.consumers.get();
     source.noteConsumersOfAll.accept(
         consumers.stream().anyMatch(one -> one.consumer.columns() <= 1));

@@ -175,6 +175,7 @@ public final class GatewayRig {
       var source =
           new SliceService.Source(
               topology,
+              topology.regions().getFirst(),
               _ -> topics,
               () -> new PlainReader(topics.stored),
               watches,
