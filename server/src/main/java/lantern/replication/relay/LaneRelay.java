@@ -148,6 +148,12 @@ final class LaneRelay implements Children.Host {
     return localLane.lane().isKept();
   }
 
+  /** Whether the home's residency lets that replica's region be sent the lane. */
+  boolean mayGoTo(ReplicaId peer) {
+    var topology = context.topology();
+    return topology.keeps(topology.regionOf(peer), localLane.id().home());
+  }
+
   /** Stops taking a lane that is about to be deleted, unless the region still needs this copy. */
   boolean tryToRelease(long nowNanos) {
     if (succession.standing().claim() != Claim.NONE || !intake.reassembly().isEmpty()) return false;
@@ -375,7 +381,7 @@ final class LaneRelay implements Children.Host {
         localLane.isHome()
             ? !context.home().withholds(localLane.id(), nowNanos)
             : hasDuty() || (wantsStandIn && standIn.isAble());
-    return offers && !bulletins.isOutranked(otherPuller, nowNanos);
+    return offers && mayGoTo(otherPuller) && !bulletins.isOutranked(otherPuller, nowNanos);
   }
 
   @Override

@@ -119,19 +119,22 @@ public final class Relay implements Endpoint, Wan.Listener {
 
   private void relist(Map<LaneId, Lane> logs, long nowNanos) {
     var topology = context.topology();
-    for (var lane : lanes) if (!topology.has(lane.localLane().id().home())) drop(lane, nowNanos);
+    var region = context.region();
+    for (var lane : lanes)
+      if (!topology.keeps(region, lane.localLane().id().home())) drop(lane, nowNanos);
     lanes.clear();
-    for (var id : topology.lanes()) {
+    for (var id : topology.lanesKeptIn(region)) {
       var tally = tallies.computeIfAbsent(id.home(), _ -> new RelayCounters());
       var log = Objects.requireNonNull(logs.get(id));
       lanes.add(byId.computeIfAbsent(id, _ -> new LaneRelay(context, log, tally, nowNanos)));
     }
     byId.forEach((id, lane) -> byKey.put(WanCodec.keyOf(id), lane));
     check(byKey.size() == byId.size(), "each lane has a key of its own");
-    tallies.keySet().removeIf(home -> home.equals(context.region()) || !topology.has(home));
-    homeLanes = topology.lanes(context.region()).stream().map(this::lane).toList();
-    news.keySet().retainAll(tallies.keySet());
-    for (var other : tallies.keySet()) {
+    tallies.keySet().removeIf(home -> home.equals(region) || !topology.keeps(region, home));
+    homeLanes = topology.lanes(region).stream().map(this::lane).toList();
+    news.keySet().retainAll(topology.regionsKeeping(region));
+    for (var other : topology.regionsKeeping(region)) {
+      if (other.equals(region)) continue;
       news.computeIfAbsent(other, _ -> new News(other, homeLanes, context.home(), nowNanos));
     }
   }
@@ -320,7 +323,7 @@ public final class Relay implements Endpoint, Wan.Listener {
 
   private void receive(Link link, RelayMessage.OfLane message, long nowNanos) {
     var lane = byId.get(message.lane());
-    if (lane == null) {
+    if (lane == null || !lane.mayGoTo(link.peer())) {
       // A neighbour's file may list more homes for a while, and its link carries publishes too.
       if (context.wan().isOfOtherRegion(link.peer())) link.close();
       return;
@@ -358,7 +361,8 @@ public final class Relay implements Endpoint, Wan.Listener {
     for (var lane : lanes) lane.tick(nowNanos);
     stirred.addAll(lanes);
     neighbourhood.health().setLanesPulled((int) lanes.stream().filter(LaneRelay::pullsIn).count());
-    if (!news.isEmpty()) context.routing().tick(designated(), () -> feeds(nowNanos), nowNanos);
+    if (context.topology().regions().size() > 1)
+      context.routing().tick(designated(), () -> feeds(nowNanos), nowNanos);
     for (var region : news.values()) region.tick(nowNanos);
     context.home().noteOwnRoom(new RegionRoom(neighbourhood.areMostDisksShort(), false));
     neighbourhood.sendStatusIfDue(

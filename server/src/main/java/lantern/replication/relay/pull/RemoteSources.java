@@ -284,7 +284,7 @@ final class RemoteSources {
     failedAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > LAST_CHOICE_NANOS);
     searches.forEach(
         (region, search) -> {
-          if (!context.topology().has(region)) return;
+          if (!context.topology().keeps(region, lane.home())) return;
           boolean wantsSecond = (isPulling && region.equals(lane.home())) || hasParentIn(region);
           choose(search, wantsSecond, ids, nowNanos);
           if (nowNanos < search.sampledUntilNanos) ids.add(search.preference.get(search.sampled));

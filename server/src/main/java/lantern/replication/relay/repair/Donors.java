@@ -44,7 +44,7 @@ final class Donors {
     neighbours.addAll(topology.preferenceOrder(context.region(), lane).reversed());
     neighbours.remove(context.self());
     var turns = new HashMap<ReplicaId, Integer>();
-    for (var region : topology.regions()) {
+    for (var region : topology.regionsKeeping(lane.home())) {
       if (region.equals(context.region())) continue;
       var order = topology.preferenceOrder(region, lane);
       for (int turn = 0; turn < order.size(); turn++) turns.put(order.get(turn), turn);

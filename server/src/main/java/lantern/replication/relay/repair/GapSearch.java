@@ -84,7 +84,7 @@ final class GapSearch {
 
   private List<ReplicaId> awaited() {
     var topology = context.topology();
-    return topology.regions().stream()
+    return topology.regionsKeeping(lane.id().home()).stream()
         .filter(region -> !region.equals(context.region()))
         .flatMap(region -> topology.replicas(region).stream())
         .filter(id -> !lacking.contains(id))
