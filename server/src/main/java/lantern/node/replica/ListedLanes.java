@@ -16,7 +16,7 @@ import lantern.base.log.Lane;
 import lantern.replication.consensus.Consensus;
 
 /**
- * A lane for each that the topology lists. It follows the topology before any other core does, so
+ * A lane for each that the region keeps. It follows the topology before any other core does, so
  * each of those finds the lanes of a new home here.
  */
 final class ListedLanes {
@@ -34,6 +34,8 @@ final class ListedLanes {
     this.region = region;
     this.column = column;
     this.open = open;
+    // A crash may have come between the order to narrow a list and the deletion.
+    for (var id : topology.lanes()) if (!topology.keeps(region, id.home())) delete(open.apply(id));
     topology.follow(this::relist);
   }
 
@@ -60,13 +62,17 @@ final class ListedLanes {
 
   private void relist() {
     for (var lane : all) {
-      if (topology.has(lane.id().home())) continue;
+      if (topology.keeps(region, lane.id().home())) continue;
       byId.remove(lane.id());
-      lane.disown();
-      if (lane.isKept()) lane.letGo();
+      delete(lane);
     }
     all.clear();
-    topology.lanes().forEach(id -> all.add(byId.computeIfAbsent(id, this::open)));
+    topology.lanesKeptIn(region).forEach(id -> all.add(byId.computeIfAbsent(id, this::open)));
+  }
+
+  private static void delete(Lane lane) {
+    lane.disown();
+    if (lane.isKept()) lane.letGo();
   }
 
   private Lane open(LaneId id) {

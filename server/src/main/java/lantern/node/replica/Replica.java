@@ -204,11 +204,18 @@ public final class Replica {
   public void publish(
       List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer, long nowNanos) {
     // The leader cannot be left to ask: it, or a replica on the way to it, may be the older one.
-    if (!levels.allows(FeatureLevel.RELEASE_0_6) && Draft.anyNeedsNewLevel(drafts)) {
+    if (!levels.allows(FeatureLevel.RELEASE_0_6)
+        && (Draft.anyNeedsNewLevel(drafts) || mayLeak(drafts))) {
       answer.accept(Collections.nCopies(drafts.size(), Outcome.Refused.NOT_UPGRADED));
       return;
     }
     publishing.publish(drafts, askedAtNanos, answer, nowNanos);
+  }
+
+  /** Two replicas of 0.5.0 would pass any home's events between them, whatever its list. */
+  private boolean mayLeak(List<Draft> drafts) {
+    return levels.older().isPresent()
+        && drafts.stream().anyMatch(it -> topology.residency().hasList(it.topic().home()));
   }
 
   public void shareRetention() {
@@ -384,7 +391,7 @@ public final class Replica {
 
   /** A home is as fresh as the stalest of its lanes that are kept here. */
   public Standing standing(Region home, long nowNanos) {
-    if (!topology.has(home)) return new Standing(OptionalLong.empty(), true);
+    if (!topology.keeps(region, home)) return new Standing(OptionalLong.empty(), true);
     boolean cutOff =
         home.equals(region)
             ? publishing.isHomeSilent(home, nowNanos)

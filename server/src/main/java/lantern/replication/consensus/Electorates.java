@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
@@ -30,7 +29,7 @@ final class Electorates implements Mandates {
   private final Set<ReplicaId> warnedOf = new HashSet<>();
 
   /**
-   * @param lanes every lane of the topology
+   * @param lanes every lane that the region keeps
    */
   Electorates(Topology topology, List<Group> groups, List<Lane> lanes) {
     this.topology = topology;
@@ -52,8 +51,8 @@ final class Electorates implements Mandates {
   @Override
   public boolean accepts(ReplicaId speaker, int lane, Mandate mandate) {
     var home = topology.regionOf(speaker);
-    var copy = Objects.requireNonNull(lanes.get(topology.lanes(home).get(lane)));
-    if (!copy.isKept() || isBacked(mandate, copy)) return true;
+    var copy = lanes.get(topology.lanes(home).get(lane));
+    if (copy == null || !copy.isKept() || isBacked(mandate, copy)) return true;
     if (warnedOf.add(speaker)) {
       LOG.log(
           System.Logger.Level.WARNING,

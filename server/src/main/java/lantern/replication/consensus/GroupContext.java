@@ -63,7 +63,7 @@ final class GroupContext {
     this.mesh = health.consensus();
     this.health = health;
     this.retention = retention;
-    this.policy = new RegionPolicy(retention.policy(), topology);
+    this.policy = new RegionPolicy(retention.policy(), topology, topology.regionOf(self));
     this.witnesses = witnesses;
     this.levels = levels;
     this.room = room;

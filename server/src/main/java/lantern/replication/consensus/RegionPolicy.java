@@ -30,12 +30,14 @@ final class RegionPolicy {
   }
 
   private final Topology topology;
+  private final Region home;
   private final Set<Region> neighboursRegions = new LinkedHashSet<>();
   private Policy own;
   private Optional<Policy> neighbours = Optional.empty();
   private boolean isShared;
 
-  RegionPolicy(Policy own, Topology topology) {
+  RegionPolicy(Policy own, Topology topology, Region home) {
+    this.home = home;
     this.topology = topology;
     this.own = own;
   }
@@ -50,7 +52,9 @@ final class RegionPolicy {
 
   /** Never the longest, or two replicas would keep each other from shortening it. */
   Optional<Upkeep> toTell() {
-    return isShared ? Optional.of(new Upkeep(own, topology.regions())) : Optional.empty();
+    return isShared
+        ? Optional.of(new Upkeep(own, topology.regionsKeeping(home)))
+        : Optional.empty();
   }
 
   /**

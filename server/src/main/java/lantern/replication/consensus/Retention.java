@@ -109,7 +109,7 @@ public final class Retention {
   }
 
   private List<Region> regions() {
-    return Stream.concat(topology.regions().stream(), neighboursRegions.stream())
+    return Stream.concat(topology.regionsKeeping(home).stream(), neighboursRegions.stream())
         .distinct()
         .toList();
   }

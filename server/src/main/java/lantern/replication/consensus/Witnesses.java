@@ -38,7 +38,7 @@ public final class Witnesses implements Endpoint {
   private long wantedAtNanos;
 
   /**
-   * @param lanes every lane of the topology, in its order
+   * @param lanes every lane that the region keeps, in the topology's order
    * @param hearsay where a neighbour says that a lane ends
    */
   public Witnesses(
@@ -66,7 +66,7 @@ public final class Witnesses implements Endpoint {
     wantedAtNanos = nowNanos;
     if (changes.take()) dropAnswers();
     if (inquiries.isEmpty()) {
-      for (var region : topology.regions()) {
+      for (var region : topology.regionsKeeping(home)) {
         if (region.equals(home)) continue;
         for (var column : topology.columns(region)) {
           inquiries.add(new Inquiry(topology, region, column, network, random, nowNanos));
@@ -100,7 +100,9 @@ public final class Witnesses implements Endpoint {
   }
 
   private void answer(Link link, long nowNanos) {
-    if (!topology.has(link.peer()) || askers.contains(link)) {
+    if (!topology.has(link.peer())
+        || !topology.keeps(home, topology.regionOf(link.peer()))
+        || askers.contains(link)) {
       link.close();
       return;
     }

@@ -22,6 +22,8 @@ import lantern.replication.wan.WanLink;
  * Finds the routes to each home, by path vectors. The replicas that this one watches offer their
  * best way to each home, and say when they last knew it to be committing. That time only ages as it
  * travels, so a home that falls silent is given up everywhere at the same moment.
+ *
+ * <p>Only a region that keeps a home is a way to it. No other offers one, and no other is taken.
  */
 final class Paths {
   /** Just inside the promise that an unreachable home is refused at once from 2 s on. */
@@ -149,6 +151,8 @@ final class Paths {
               continue;
             var hops = new ArrayList<>(List.of(link.peer()));
             hops.addAll(offer.transits());
+            if (!hops.stream().allMatch(id -> topology.keeps(topology.regionOf(id), home)))
+              continue;
             var route =
                 new PublishRoute(
                     hops,
@@ -187,7 +191,7 @@ final class Paths {
     for (var home : topology.regions()) {
       if (!(sightings.get(home) instanceof Sighting seen)) continue;
       if (home.equals(region)) offers.add(new Offer(home, seen.atNanos, List.of(), 0, false));
-      if (home.equals(region) || !takesTransit) continue;
+      if (home.equals(region) || !takesTransit || !topology.keeps(region, home)) continue;
       var routes = new ArrayList<>(detours(home, nowNanos));
       for (var link : heard.keySet()) {
         if (link.region().equals(home) && hears(link.peer(), nowNanos))
