@@ -1,8 +1,9 @@
 // Revoking, on two regions of real replicas and gateways.
 
-import { deepEqual, equal, match, rejects } from 'node:assert/strict';
+import { deepEqual, equal, match, notEqual, rejects } from 'node:assert/strict';
 import { join } from 'node:path';
 import { after, before, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { Publisher } from 'lantern-client';
 import { answers, Cluster, LAUNCHER, ROOT, until } from './cluster.ts';
 import { RawSocket, runExample, tokenOf } from './people.ts';
@@ -122,6 +123,39 @@ test('a call that is wrong says why, and revokes nothing', async () => {
   );
 });
 
+test('the admin ports refuse a revoked token', async () => {
+  const headers = { authorization: `Bearer ${tokenOf(cluster, { admin: true }, { sub: 'op' })}` };
+  const allAnswer = (status: number) => async () => {
+    const asked = cluster.replicas.map(({ admin }) => fetch(`${admin}/v1/state`, { headers }));
+    return (await Promise.all(asked)).every((it) => it.status === status);
+  };
+  await until('it is let in', allAnswer(200));
+  await until('it is revoked', async () => (await revoke({ sub: 'op' })).status === 200);
+  await until('it is refused', allAnswer(401));
+});
+
+test('a gateway lets no token write that was revoked while its replica was down', async () => {
+  const dee = tokenOf(cluster, ALL, { sub: 'dee' });
+  const gateway = cluster.replicas.find(({ id }) => id.startsWith('sydney') && id !== 'sydney-1');
+  const write = async () =>
+    (await post(`${gateway?.client}/v1/publish`, dee, { topic: TOPIC, data: 1 })).status;
+  await until('it writes', async () => (await write()) === 200);
+  await cluster.control('kill', 'sydney-1');
+  await until(
+    'Lisbon has it',
+    async () => (await revoke({ sub: 'dee' })).homes?.lisbon === 'stored',
+  );
+  // The gateway's last proof that it lacked no revocation lasts for 3 s.
+  await sleep(3000);
+  await cluster.control('start', 'sydney-1');
+  await until('it is refused', async () => {
+    const status = await write();
+    notEqual(status, 200);
+    return status === 401;
+  });
+  await until('both homes answer', async () => (await revoke({ sub: 'dee' })).status === 200);
+});
+
 test('a home that is cut off is named, and the client repeats the call until it has it', async () => {
   const options = {
     addresses: cluster.addresses('lisbon'),
@@ -177,4 +211,27 @@ test("the guide's examples sign a user out, and the page clears and says why", a
   await shows('You are signed out.');
   equal(await run('offboard.sh'), 'lisbon: stored\nsydney: stored');
   equal(sockets.length, opened);
+});
+
+test('a cluster that has lost every disk revives no token', async () => {
+  const eve = tokenOf(cluster, ALL, { sub: 'eve' });
+  await until('it is revoked', async () => (await revoke({ sub: 'eve' })).status === 200);
+  // An `iat` is in whole seconds.
+  await sleep(1000);
+  for (const { id } of cluster.replicas) await cluster.control('kill', id);
+  for (const id of ['lisbon-1', 'sydney-1']) await cluster.control('wipe', id);
+  for (const { id } of cluster.replicas) await cluster.control('start', id);
+  for (const { client, admin } of cluster.replicas) {
+    await until('it is ready', () => answers(`${admin}/readyz`));
+    await until('the token is refused', async () => {
+      const statuses = await readAndWrite(client, eve);
+      match(statuses.join(), /^(401|503),(401|503),(401|503)$/);
+      return !statuses.includes(503);
+    });
+    const newer = tokenOf(cluster, ALL, { sub: 'eve' });
+    await until(
+      'a newer one works',
+      async () => `${await readAndWrite(client, newer)}` === '200,200,200',
+    );
+  }
 });

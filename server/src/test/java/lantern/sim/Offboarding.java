@@ -20,6 +20,9 @@ public final class Offboarding {
   private static final int USERS = 12;
   private static final int STEPS = 30;
 
+  /** Tokens are dated after any second in which a home can form. */
+  private static final long AFTER_EPOCHS = 1_000_000_000;
+
   private Offboarding() {}
 
   public static Map<String, Long> run(long seed) {
@@ -66,14 +69,17 @@ public final class Offboarding {
       var random = world.random;
       String jti = random.nextBoolean() ? "t" + step : null;
       long issuedAt = random.nextInt(4) == 0 ? random.nextInt(step) : step;
-      revoker.hold(token("u" + random.nextInt(USERS), jti, issuedAt), world.hosts());
+      revoker.hold(
+          token("u" + random.nextInt(USERS), jti, issuedAt == 0 ? 0 : AFTER_EPOCHS + issuedAt),
+          world.hosts());
       world.runFor(Duration.ofMillis(random.nextInt(2500)));
       world.any(revoker.holders).disconnect();
       for (int i = random.nextInt(-2, 3); i > 0; i--) {
         var revocation =
             random.nextInt(3) == 0
                 ? Revocation.ofToken("t" + random.nextInt(step + 3))
-                : Revocation.ofUser("u" + random.nextInt(USERS), 1 + random.nextInt(step + 1));
+                : Revocation.ofUser(
+                    "u" + random.nextInt(USERS), AFTER_EPOCHS + 1 + random.nextInt(step + 1));
         revoker.revoke(world.any(world.hosts()), revocation, world.topology.regions());
       }
     }

@@ -19,6 +19,9 @@ import lantern.edge.revocation.Revocations;
 
 /** Revokes a world's tokens, and holds each use of one against the promise. */
 public final class Revoker {
+  /** A proof lasts 3 s, and the home's answer may have taken as long as any publish's. */
+  private static final long WRITE_NANOS = SECONDS.toNanos(3 + 5);
+
   private record Stored(Revocation revocation, Region home, long atNanos, List<Epoch> epochs) {}
 
   record Port(Revocations revocations, RequestPasses requests) {}
@@ -28,6 +31,12 @@ public final class Revoker {
 
   /** For the processes that get their first client from now on. */
   public long recentBytes = 1 << 20;
+
+  /** Of the ports' clocks. */
+  public long wallAheadMillis;
+
+  /** Every home has lost its history in or before this second. */
+  public long forgottenSecond;
 
   private final World world;
   private final Map<Program, Port> ports = new HashMap<>();
@@ -97,18 +106,35 @@ public final class Revoker {
   /** That process lets the token use that home's topics. */
   void served(Program process, TokenId id, Region home) {
     var asOfNanos = process.standing(home).asOfNanos();
-    if (asOfNanos.isEmpty() || !world.settings.steadyClocks()) return;
-    long dueNanos = process.host.toTrueNanos(asOfNanos.getAsLong()) - SECONDS.toNanos(1);
+    long knownNanos =
+        asOfNanos.isPresent()
+            ? process.host.toTrueNanos(asOfNanos.getAsLong())
+            : world.time.nowNanos() - WRITE_NANOS;
+    requireGood(
+        id,
+        home,
+        knownNanos - SECONDS.toNanos(1),
+        "a revoked token loses a home's topics within 1 s plus the lag");
+  }
+
+  /** A process lets the token publish to that home. */
+  void letWrite(TokenId id, Region home) {
+    requireGood(
+        id, home, world.time.nowNanos() - WRITE_NANOS, "no lag lets a revoked token go on writing");
+  }
+
+  private void requireGood(TokenId id, Region home, long dueNanos, String promise) {
+    if (!world.settings.steadyClocks()) return;
     for (Stored it : stored) {
       Judge.require(
-          !(it.home.equals(home) && it.atNanos < dueNanos && holdsAgainst(it, id)),
-          "a revoked token loses a home's topics within 1 s plus the lag");
+          !(it.home.equals(home) && it.atNanos < dueNanos && holdsAgainst(it, id)), promise);
     }
   }
 
   void refused(TokenId id) {
     Judge.require(
-        asked.stream().anyMatch(it -> voids(it, id)), "only a revoked token is refused as revoked");
+        id.issuedAtSeconds() < forgottenSecond || asked.stream().anyMatch(it -> voids(it, id)),
+        "only a revoked token is refused as revoked");
     world.count("revoked tokens refused");
   }
 
@@ -118,6 +144,8 @@ public final class Revoker {
             () -> world.topology.regions(),
             process.topics(),
             process::standing,
+            publisherOf(process),
+            () -> world.time.nowNanos() / 1_000_000 + wallAheadMillis,
             recentBytes,
             meters,
             process::wake,

@@ -13,6 +13,8 @@ import lantern.edge.delivery.Outlet;
 import lantern.edge.delivery.Session;
 import lantern.edge.delivery.Start;
 import lantern.edge.revocation.Pass;
+import lantern.edge.revocation.RequestPasses.Ruling;
+import lantern.edge.revocation.RequestPasses.Use;
 
 /** A client with one token, which it goes on trying for every topic, revoked or not. */
 public final class TokenHolder implements Outlet {
@@ -23,6 +25,7 @@ public final class TokenHolder implements Outlet {
 
   public int refusals;
   public final Set<Region> homesUsed = new HashSet<>();
+  public final Set<Region> homesWritten = new HashSet<>();
 
   final TokenId id;
 
@@ -69,7 +72,7 @@ public final class TokenHolder implements Outlet {
     if (session != null) return;
     process = next;
     session = process.delivery().open(this, process.nowNanos());
-    pass = revoker.portOf(process).revocations().guard(id, session, this::revoked);
+    pass = revoker.portOf(process).revocations().guard(id, session, _ -> revoked());
     var opened = session;
     world.topics.forEach(topic -> subscribe(opened, topic));
   }
@@ -78,7 +81,11 @@ public final class TokenHolder implements Outlet {
     var requests = revoker.portOf(at).requests();
     if (!requests.fetch(id, () -> request(at))) return;
     for (var home : world.topology.regions()) {
-      switch (requests.rule(id, home)) {
+      if (requests.rule(id, home, Use.WRITING) == Ruling.GOOD) {
+        homesWritten.add(home);
+        revoker.letWrite(id, home);
+      }
+      switch (requests.rule(id, home, Use.READING)) {
         case GOOD -> {
           uses++;
           homesUsed.add(home);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Change;
@@ -47,8 +48,8 @@ final class HeadFollowers {
       return stage;
     }
 
-    boolean isInEpochOlderThan(long wallMillis) {
-      return head != null && !head.epoch().isDatedAfter(wallMillis);
+    Epoch epoch() {
+      return head == null ? Epoch.NONE : head.epoch();
     }
 
     /** The sink may be called before this returns. */
@@ -108,7 +109,8 @@ final class HeadFollowers {
     again.forEach(Followed::open);
   }
 
-  private void post(Runnable step) {
+  /** Has {@link #takeNews} run it. Safe on any thread. */
+  void post(Runnable step) {
     inbox.add(step);
     wake.run();
   }

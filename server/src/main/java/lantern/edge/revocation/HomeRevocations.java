@@ -10,12 +10,12 @@ import java.util.SequencedSet;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.identity.RevocationKey.Claim;
-import lantern.base.identity.TokenId;
 import lantern.base.topic.Freshness.Standing;
 import lantern.edge.delivery.Certainty;
 import lantern.edge.delivery.Delivery;
 import lantern.edge.revocation.HeadFollowers.Followed;
 import lantern.edge.revocation.HeadFollowers.Stage;
+import lantern.edge.revocation.RequestPasses.Use;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,13 @@ import org.jspecify.annotations.Nullable;
  * is followed until all the home's lanes are known to be past the moment when it was first read.
  */
 final class HomeRevocations {
-  /** A process that starts has this long to catch up, before a home's lag or a cut excuses it. */
+  /** While the copy is further behind than this, the home is asked whether it lacks a notice. */
+  private static final long ASK_AFTER_NANOS = SECONDS.toNanos(1);
+
+  /** How long either proof that it lacks none lasts. It leaves time for the home's answer. */
+  private static final long PROOF_NANOS = SECONDS.toNanos(3);
+
+  /** A process that starts has this long to reach a home, before a cut excuses it. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(10);
 
   /** One key's head in this home. */
@@ -90,13 +96,20 @@ final class HomeRevocations {
   private final List<Followed> followed = new ArrayList<>();
   private final List<Highest> highest = Claim.BOTH.stream().map(Highest::new).toList();
   private final SequencedSet<Lookup> opened = new LinkedHashSet<>();
+  private final NoticeCount sent;
   private final long startedNanos;
   private long openedNanos;
 
   /** The process can answer for its topics, though perhaps from an old disk. */
   private boolean isOpen;
 
+  /** It has proof that it lacks no revocation, from the copy's age or from the home itself. */
   private boolean isCurrent;
+
+  private boolean isReadable;
+  private boolean wasReadable;
+  private boolean wasCutOff;
+  private long notices;
 
   /** Notices were missed, and their heads may still be on the way. */
   private boolean hasGap = true;
@@ -107,7 +120,8 @@ final class HomeRevocations {
     this.region = region;
     this.all = all;
     this.startedNanos = all.nowNanos();
-    followed.add(all.heads.of(Revocation.noticesOf(region), (_, event) -> takeNotice(event)));
+    this.sent = new NoticeCount(region, all);
+    followed.add(all.heads.of(Revocation.noticesOf(region), this::takeNotice));
     for (Highest one : highest) {
       followed.add(
           all.heads.of(Revocation.highestOf(region, one.claim), (head, _) -> one.take(head)));
@@ -115,24 +129,30 @@ final class HomeRevocations {
     followed.forEach(Followed::open);
   }
 
-  /** Once true, it stays so: the home's reported lag covers any later trouble. */
-  boolean isKnown() {
-    return isCurrent;
+  /** A copy that is cut off may be read: it lacks the home's newer events too. */
+  boolean isKnownFor(Use use) {
+    return use == Use.WRITING ? isCurrent : isReadable;
+  }
+
+  boolean hasBeenKnown() {
+    return wasReadable;
   }
 
   boolean isOpen() {
     return isOpen;
   }
 
-  /** Its history is older than the token, so it has forgotten no revocation of it. */
-  boolean remembersAllOf(TokenId token) {
-    long issuedMillis = token.issuedAtSeconds() * 1000;
-    return isCurrent && followed.stream().allMatch(it -> it.isInEpochOlderThan(issuedMillis));
+  /** It has forgotten no revocation of a token that was issued in this second or later. */
+  long remembersFromSecond() {
+    long second = wasReadable ? 0 : Long.MAX_VALUE;
+    for (Followed one : followed) second = Math.max(second, one.epoch().remembersFromSecond());
+    return second;
   }
 
   boolean isWorthWaitingFor() {
     if (isOpen)
-      return !isCurrent && all.nowNanos() - openedNanos <= CATCH_UP_NANOS + Delivery.TICK.toNanos();
+      return !wasReadable
+          && all.nowNanos() - openedNanos <= CATCH_UP_NANOS + Delivery.TICK.toNanos();
     return followed.stream().anyMatch(it -> it.stage() == Stage.FETCHING);
   }
 
@@ -168,7 +188,7 @@ final class HomeRevocations {
    * @param standing read before the heads last took their news
    */
   void settle(Standing standing) {
-    isCurrent |= isOpen && isFarEnough(standing);
+    if (isOpen) judge(standing);
     if (!isOpen || (hasGap && !Certainty.covers(standing, gapNanos))) return;
     hasGap = false;
     while (!opened.isEmpty() && Certainty.covers(standing, opened.getFirst().openedNanos)) {
@@ -184,14 +204,29 @@ final class HomeRevocations {
     }
   }
 
-  private boolean isFarEnough(Standing standing) {
-    var asOfNanos = standing.asOfNanos();
-    if (asOfNanos.isPresent() && asOfNanos.getAsLong() - startedNanos >= 0) return true;
-    return all.nowNanos() - openedNanos > CATCH_UP_NANOS
-        && (asOfNanos.isPresent() || standing.cutOff());
+  private void judge(Standing standing) {
+    long nowNanos = all.nowNanos();
+    boolean isDated = standing.asOfNanos().isPresent();
+    long lagNanos = isDated ? nowNanos - standing.asOfNanos().getAsLong() : Long.MAX_VALUE;
+    boolean hasHealed = wasCutOff && !standing.cutOff();
+    wasCutOff = standing.cutOff();
+    if (hasHealed || lagNanos <= ASK_AFTER_NANOS) sent.forget();
+    if (lagNanos > ASK_AFTER_NANOS) sent.ask();
+
+    boolean hasEveryNotice = notices == 0 || !hasGap;
+    isCurrent =
+        lagNanos <= Math.min(PROOF_NANOS, nowNanos - startedNanos)
+            || (hasEveryNotice && sent.isAtMost(notices, nowNanos - PROOF_NANOS))
+            || (isDated && sent.isBeforeUpgrade());
+    boolean hasHadTime = wasReadable || nowNanos - openedNanos > CATCH_UP_NANOS;
+    if (isCurrent) isReadable = true;
+    else if (hasHealed || !isDated || sent.isAbove(notices)) isReadable = false;
+    else isReadable |= hasHadTime && (standing.cutOff() || sent.hasFailed());
+    wasReadable |= isReadable;
   }
 
-  private void takeNotice(byte @Nullable [] event) {
+  private void takeNotice(long head, byte @Nullable [] event) {
+    notices = head;
     Optional.ofNullable(event)
         .flatMap(Revocation::inNotice)
         .ifPresentOrElse(all::take, this::noteGap);

@@ -48,6 +48,10 @@ final class KeyInUse {
   List<Pass> raise(long revokedBefore) {
     if (revokedBefore <= before) return List.of();
     before = revokedBefore;
+    return voidPasses();
+  }
+
+  List<Pass> voidPasses() {
     var passes = new ArrayList<Pass>(others == null ? List.of() : others);
     if (first != null) passes.add(first);
     passes.removeIf(pass -> !pass.isRevoked());

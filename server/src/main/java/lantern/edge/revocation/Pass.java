@@ -1,11 +1,17 @@
 package lantern.edge.revocation;
 
 import java.util.List;
+import lantern.base.access.Verdict;
 import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
+import lantern.edge.revocation.RequestPasses.Ruling;
 
 /** One client's use of a token, for as long as a revocation must reach it. */
 public abstract class Pass {
+  static final Verdict.Refused TOO_OLD =
+      new Verdict.Refused(
+          "the token's iat is from before this cluster was formed or restored; get another");
+
   final TokenId id;
   List<KeyInUse> keys = List.of();
   final long waitsUntilNanos;
@@ -30,16 +36,25 @@ public abstract class Pass {
   }
 
   final boolean isRevoked() {
+    return isNamed() || revocations.isOlderThanEveryHome(id);
+  }
+
+  /** Only for one that {@link #isRevoked}. */
+  final Ruling whyVoid() {
+    return isNamed() ? Ruling.REVOKED : Ruling.TOO_OLD;
+  }
+
+  private boolean isNamed() {
     for (KeyInUse one : keys) if (id.time(one.key.claim()) < one.before) return true;
     return false;
   }
 
   /** Whether {@link #isRevoked} takes account of that home's revocations. */
-  final boolean knows(Region home) {
+  final boolean knows(Region home, RequestPasses.Use use) {
     for (KeyInUse one : keys) {
       for (var lookup : one.lookups) if (lookup.leavesUnknown(home)) return false;
     }
-    return !id.isRevocable() || revocations.knows(home, id);
+    return !id.isRevocable() || revocations.knows(home, id, use);
   }
 
   final boolean awaitsLookup() {

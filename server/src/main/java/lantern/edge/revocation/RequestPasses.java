@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import lantern.base.access.Verdict;
 import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
 
@@ -16,12 +18,27 @@ public final class RequestPasses {
   /** A publish is written within 3 s of its arrival, or never. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(2);
 
+  /** What a token is shown for. */
+  public enum Use {
+    READING,
+    WRITING,
+    /** The admin port, which must also serve to repair a home that cannot answer. */
+    OPERATING
+  }
+
   /** What a token may do in one home. */
   public enum Ruling {
     GOOD,
     REVOKED,
+    /** It is older than every home's history, so its revocation could have been forgotten. */
+    TOO_OLD,
     /** The home's revocations cannot be known here yet. */
-    UNKNOWN
+    UNKNOWN;
+
+    /** What the holder of a token that is revoked or too old is told. */
+    public Verdict.Refused refusal() {
+      return this == TOO_OLD ? Pass.TOO_OLD : Verdict.REVOKED;
+    }
   }
 
   private final class Kept extends Pass {
@@ -60,12 +77,18 @@ public final class RequestPasses {
     return pass.isJudged;
   }
 
-  public Ruling rule(TokenId id, Region home) {
+  public Ruling rule(TokenId id, Region home, Use use) {
     if (!id.isRevocable()) return Ruling.GOOD;
     Kept pass = passOf(id);
-    if (!pass.isRevoked()) return pass.knows(home) ? Ruling.GOOD : Ruling.UNKNOWN;
+    if (!pass.isRevoked()) return pass.knows(home, use) ? Ruling.GOOD : Ruling.UNKNOWN;
     revocations.meters.refused.increment();
-    return Ruling.REVOKED;
+    return pass.whyVoid();
+  }
+
+  /** Judges a token for the admin port of a process in that region. */
+  public void ruleOnOperator(TokenId id, Region region, Consumer<Ruling> then) {
+    if (fetch(id, () -> ruleOnOperator(id, region, then)))
+      then.accept(rule(id, region, Use.OPERATING));
   }
 
   private Kept passOf(TokenId id) {

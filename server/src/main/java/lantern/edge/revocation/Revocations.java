@@ -11,7 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import lantern.base.access.Verdict;
+import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.identity.RevocationKey;
 import lantern.base.identity.RevocationKey.Claim;
@@ -21,10 +25,12 @@ import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.edge.delivery.Delivery;
 import lantern.edge.delivery.Session;
+import lantern.edge.revocation.RequestPasses.Use;
 
 /**
  * Holds the tokens of one thread's clients against every home's revocations. A token that any home
- * has revoked is void in all, so a home that was rebuilt on empty disks revives none.
+ * has revoked is void in all, and so is one that is older than every home. So a home that was
+ * rebuilt on empty disks revives none.
  */
 public final class Revocations {
   /** After this, a subscriber gets {@code not_ready} for the homes that are still unknown. */
@@ -33,12 +39,20 @@ public final class Revocations {
   /** A home that has yet to be heard looks cut off, so that is believed only after this long. */
   private static final long ALONE_NANOS = SECONDS.toNanos(5);
 
+  /** A home that a process has not come to know in this long may need an operator. */
+  private static final long REPAIR_AFTER_NANOS = SECONDS.toNanos(10);
+
+  /** An epoch that is dated further ahead came from a wrong clock, and would void every token. */
+  private static final long CLOCKS_DIFFER_SECONDS = 60;
+
+  final PublishService publisher;
   final HeadFollowers heads;
   final RecentRevocations recent;
   final RevocationMeters meters;
 
   private final Supplier<List<Region>> regions;
   private final Freshness freshness;
+  private final LongSupplier wallMillis;
   private final Map<Region, HomeRevocations> homes = new LinkedHashMap<>();
   private final Map<RevocationKey, KeyInUse> inUse = new LinkedHashMap<>();
   private final SequencedSet<Pass> waiting = new LinkedHashSet<>();
@@ -50,8 +64,15 @@ public final class Revocations {
    */
   private boolean hasSecondOpinion;
 
+  /** Some known home has every revocation of the tokens that were issued from then on. */
+  private long rememberedFromSecond = Long.MAX_VALUE;
+
+  /** The same, once every home is known. */
+  private long voidBeforeSecond;
+
   private boolean isStarting = true;
   private long nowNanos;
+  private long startedNanos;
   private long tickedNanos;
   private long aloneSinceNanos;
 
@@ -63,12 +84,16 @@ public final class Revocations {
       Supplier<List<Region>> regions,
       Topics topics,
       Freshness freshness,
+      PublishService publisher,
+      LongSupplier wallMillis,
       long recentBytes,
       RevocationMeters meters,
       Runnable wake,
       long nowNanos) {
     this.regions = regions;
     this.freshness = freshness;
+    this.wallMillis = wallMillis;
+    this.publisher = publisher;
     this.heads = new HeadFollowers(topics, wake);
     this.recent = new RecentRevocations(recentBytes);
     this.meters = meters;
@@ -80,20 +105,20 @@ public final class Revocations {
    *
    * @param onRevoked must end the session. It may run before this returns
    */
-  public Pass guard(TokenId id, Session session, Runnable onRevoked) {
+  public Pass guard(TokenId id, Session session, Consumer<Verdict.Refused> onRevoked) {
     session.awaitClearance();
     var pass =
         new Pass(this, id, PATIENCE_NANOS) {
           @Override
           void judged() {
-            session.clear(this::knows);
+            session.clear(home -> knows(home, Use.READING));
           }
 
           @Override
           void revoked() {
             close();
             meters.refused.increment();
-            onRevoked.run();
+            onRevoked.accept(whyVoid().refusal());
           }
         };
     open(pass);
@@ -103,6 +128,7 @@ public final class Revocations {
   /** Starts following the homes. A process with auth off never needs to. */
   public void start() {
     if (!homes.isEmpty()) return;
+    startedNanos = nowNanos;
     aloneSinceNanos = nowNanos;
     tick();
   }
@@ -125,8 +151,18 @@ public final class Revocations {
     return inUse.values();
   }
 
-  boolean knows(Region home, TokenId token) {
-    return isKnown(home) && !needsSecondOpinion(token);
+  boolean knows(Region home, TokenId token, Use use) {
+    if (use == Use.OPERATING && nowNanos - startedNanos > REPAIR_AFTER_NANOS) return true;
+    return homes.get(home) instanceof HomeRevocations it
+        && it.isKnownFor(use)
+        && !needsSecondOpinion(token);
+  }
+
+  /** A token with no {@code iat} never is, or a new cluster could take none. */
+  boolean isOlderThanEveryHome(TokenId token) {
+    return token.isRevocable()
+        && token.issuedAtSeconds() > 0
+        && token.issuedAtSeconds() < voidBeforeSecond;
   }
 
   void take(Revocation notice) {
@@ -188,14 +224,32 @@ public final class Revocations {
   private void takeNews() {
     heads.takeNews();
     for (var home : homes.values()) home.actOnGaps();
+    dateHistories();
     hasSecondOpinion = hasSecondOpinion || findsSecondOpinion();
     isStarting = false;
     for (var home : homes.values()) isStarting |= home.isWorthWaitingFor();
     for (Pass pass; (pass = voided.poll()) != null; ) if (pass.isOpen) pass.revoked();
   }
 
+  private void dateHistories() {
+    boolean knowsAll = true;
+    rememberedFromSecond = Long.MAX_VALUE;
+    for (var home : homes.values()) {
+      rememberedFromSecond = Math.min(rememberedFromSecond, home.remembersFromSecond());
+      knowsAll &= home.hasBeenKnown();
+    }
+    if (!knowsAll || rememberedFromSecond == voidBeforeSecond) return;
+    if (rememberedFromSecond > wallMillis.getAsLong() / 1000 + CLOCKS_DIFFER_SECONDS) {
+      rememberedFromSecond = 0;
+      return;
+    }
+    voidBeforeSecond = rememberedFromSecond;
+    for (KeyInUse user : inUse.values()) voided.addAll(user.voidPasses());
+  }
+
   private boolean needsSecondOpinion(TokenId token) {
-    return !hasSecondOpinion && homes.values().stream().noneMatch(it -> it.remembersAllOf(token));
+    return token.issuedAtSeconds() < rememberedFromSecond
+        && (token.issuedAtSeconds() > 0 || !hasSecondOpinion);
   }
 
   private boolean findsSecondOpinion() {
@@ -207,7 +261,7 @@ public final class Revocations {
   }
 
   private boolean isKnown(Region home) {
-    return homes.get(home) instanceof HomeRevocations it && it.isKnown();
+    return homes.get(home) instanceof HomeRevocations it && it.hasBeenKnown();
   }
 
   private void tick() {

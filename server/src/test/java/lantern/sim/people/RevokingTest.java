@@ -110,11 +110,30 @@ class RevokingTest {
     home.forEach(it -> it.wipe().wallBehindMillis = -400_000);
     home.forEach(Machine::start);
     var older = revoker.hold(ANA, home);
+    var undated = revoker.hold(token("cy", null, 0), home);
     var newer = revoker.hold(token("ana", null, 500), home);
     world.runUntil("a newer token is served", () -> newer.uses > 0);
     world.runFor(ofSeconds(4));
+    assertEquals(0, undated.uses);
+    world.runUntil("a token with no date is served in a lasting cut", () -> undated.uses > 0);
+    world.runFor(ofSeconds(20));
     assertEquals(0, older.uses);
-    world.runUntil("a lasting cut shuts nobody out", () -> older.uses > 0);
+  }
+
+  @Test
+  void aClusterThatLosesEveryDiskRevivesNoToken() {
+    revokeBoth();
+    revoker.wallAheadMillis = 400_000;
+    revoker.forgottenSecond = 400;
+    world.topology.regions().forEach(world.judge::excuseLoss);
+    world.machines.forEach(it -> it.wipe().wallBehindMillis = -400_000);
+    world.gateways.forEach(it -> it.kill(true));
+    var revoked = everywhere(ANA, STOLEN);
+    var others = everywhere(token("ana", null, 500), token("cy", null, 0));
+    world.settle();
+    revoker.requireSettled();
+    assertEquals(0, uses(revoked));
+    assertTrue(others.stream().allMatch(TokenHolder::hasEveryTopic));
   }
 
   @Test
@@ -132,6 +151,45 @@ class RevokingTest {
       small.runUntil("the token is out", ana::isOut);
       assertFalse(ana.homesUsed.contains(home.region));
     }
+  }
+
+  @Test
+  void aRegionThatRestartsInALastingCutServesOnlyItsOwnHome() {
+    var home = world.in(0).getFirst();
+    var far = world.in(1);
+    far.forEach(Machine::kill);
+    revoker.insist(home, Revocation.ofUser("ana", 200), List.of(home.region));
+    world.cut(far, world.in(0));
+    far.forEach(Machine::start);
+    var ana = revoker.hold(ANA, far);
+    world.runFor(ofSeconds(30));
+    assertEquals(Set.of(far.getFirst().region), ana.homesUsed);
+  }
+
+  @Test
+  void aCutOffRegionGoesOnServingThroughARestartOfOneProcess() {
+    var far = world.in(1);
+    world.cut(far, world.in(0));
+    world.runFor(ofSeconds(5));
+    far.getFirst().kill().start();
+    var readers = everywhere(token("cy", null, 0));
+    world.runUntil("all read", () -> readers.stream().allMatch(it -> it.homesUsed.size() == 2));
+  }
+
+  @Test
+  void aRegionThatIsBehindLetsNoRevokedTokenWrite() {
+    var ana = revoker.hold(ANA, world.in(1));
+    var other = revoker.hold(token("cy", null, 100), world.in(1));
+    revoker.requireSettled();
+    var heal = world.cut(world.in(1), world.in(0));
+    var home = world.runFor(ofSeconds(4)).in(0).getFirst();
+    revoker.insist(home, Revocation.ofUser("ana", 200), List.of(home.region));
+    ana.homesWritten.clear();
+    other.homesWritten.clear();
+    world.runFor(ofSeconds(20));
+    heal.run();
+    world.runUntil("others write", () -> ana.isOut() && other.homesWritten.contains(home.region));
+    assertFalse(ana.homesWritten.contains(home.region));
   }
 
   @Test
