@@ -40,6 +40,7 @@ public final class Admin implements AutoCloseable {
       LiveConfig config,
       ReplicaId self,
       Security security,
+      Guard.Revoked revoked,
       Controls controls,
       Freshness freshness,
       Supplier<PortReport> gateway,
@@ -65,7 +66,7 @@ public final class Admin implements AutoCloseable {
   }
 
   public static Admin start(InetSocketAddress bind, Parts parts) throws IOException {
-    return start(bind, new Guard(parts.security.access(), new Routes(parts)));
+    return start(bind, new Guard(parts.security.access(), parts.revoked, new Routes(parts)));
   }
 
   public static Admin start(InetSocketAddress bind, Guard guard) throws IOException {

@@ -33,6 +33,7 @@ public final class GatewayAdmin {
       Region region,
       String name,
       Security security,
+      Guard.Revoked revoked,
       Freshness freshness,
       Meters meters,
       Supplier<Optional<String>> notReady,
@@ -48,7 +49,7 @@ public final class GatewayAdmin {
   }
 
   public Admin listen(InetSocketAddress bind) throws IOException {
-    return Admin.start(bind, new Guard(parts.security.access(), this::route));
+    return Admin.start(bind, new Guard(parts.security.access(), parts.revoked, this::route));
   }
 
   /** Safe on any thread. */

@@ -8,16 +8,29 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import lantern.base.access.Access;
 import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
+import lantern.base.identity.TokenId;
+import lantern.edge.revocation.RequestPasses.Ruling;
 
 /** Keeps {@code /v1/} for admin tokens, and turns a failure into a reply. */
-public record Guard(Access access, Router router) implements HttpHandler {
+public record Guard(Access access, Revoked revoked, Router router) implements HttpHandler {
   private static final Logger LOG = System.getLogger(Guard.class.getName());
   private static final Pattern BEARER = Pattern.compile("(?i)Bearer +([\\w.-]+)");
+
+  /** For a process that has no copy of the revocations. */
+  public Guard(Access access, Router router) {
+    this(access, _ -> CompletableFuture.completedFuture(Ruling.GOOD), router);
+  }
+
+  /** Says whether a token is revoked. */
+  public interface Revoked {
+    CompletableFuture<Ruling> ruleOn(TokenId token);
+  }
 
   /** The paths of a replica's admin port, or of a gateway's. */
   public interface Router extends AutoCloseable {
@@ -62,8 +75,15 @@ public record Guard(Access access, Router router) implements HttpHandler {
       if (verdict instanceof Verdict.Refused(String cause)) {
         return AdminReply.error(401, "unauthorized", "needs a valid admin token: " + cause);
       }
-      if (verdict instanceof Verdict.Accepted(Grant grant, _) && !grant.isAdmin()) {
-        return AdminReply.error(403, "forbidden", "the token lacks `admin`");
+      if (verdict instanceof Verdict.Accepted(Grant grant, _)) {
+        if (!grant.isAdmin()) return AdminReply.error(403, "forbidden", "the token lacks `admin`");
+        Ruling ruling =
+            grant.id().isRevocable() ? ReplicaProbe.await(revoked.ruleOn(grant.id())) : Ruling.GOOD;
+        if (ruling == Ruling.UNKNOWN)
+          return AdminReply.error(
+              503, "not_ready", "it has yet to learn which tokens are revoked; retry");
+        if (ruling != Ruling.GOOD)
+          return AdminReply.error(401, "unauthorized", ruling.refusal().cause());
       }
     }
     // HAProxy's health checks are OPTIONS by default.

@@ -28,6 +28,7 @@ import lantern.base.meter.Usage;
 import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness;
 import lantern.edge.port.PortReport;
+import lantern.edge.revocation.RequestPasses.Ruling;
 import lantern.node.net.NetworkReport;
 import lantern.node.replica.ColumnReport;
 import lantern.node.replica.Controls;
@@ -83,6 +84,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 new LiveConfig(config, config, config.replica(ID).region(), Optional.of(ID)),
                 ID,
                 security,
+                _ -> CompletableFuture.completedFuture(Ruling.GOOD),
                 this,
                 this,
                 () -> clients,
