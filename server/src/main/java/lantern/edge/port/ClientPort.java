@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -35,6 +36,7 @@ import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.config.HeapPlan;
+import lantern.base.identity.TokenId;
 import lantern.base.meter.Meters;
 import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness;
@@ -48,6 +50,7 @@ import lantern.edge.port.publishing.PublishReplies;
 import lantern.edge.port.publishing.Screen;
 import lantern.edge.port.wire.SpillFile;
 import lantern.edge.port.wire.Transport;
+import lantern.edge.revocation.RequestPasses.Ruling;
 
 /** A replica's client port. Its methods are safe on any thread but its own. */
 public final class ClientPort implements AutoCloseable {
@@ -228,6 +231,17 @@ public final class ClientPort implements AutoCloseable {
           }
         };
     loops.scheduleWithFixedDelay(review, 1, 1, SECONDS);
+  }
+
+  /**
+   * Whether an admin token is revoked. The publishers' last thread answers: no storm reaches it.
+   */
+  public CompletableFuture<Ruling> ruleOnOperator(TokenId token) {
+    var ruling = new CompletableFuture<Ruling>();
+    Shard shard = shards.getLast();
+    shard.loop.execute(
+        () -> shard.revoked.passes().ruleOnOperator(token, shard.parts.region(), ruling::complete));
+    return ruling;
   }
 
   public long viewers() {

@@ -107,6 +107,8 @@ final class Shard {
             () -> parts.topology().homesKeptIn(parts.region()),
             parts.topics(),
             parts.freshness(),
+            parts.publisher(),
+            parts.wallClock()::millis,
             limits.revocationBytes(),
             parts.meters().revocations,
             this::wake,

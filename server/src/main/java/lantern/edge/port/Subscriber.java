@@ -124,8 +124,8 @@ abstract class Subscriber extends Client implements Outlet {
     return this.session != null;
   }
 
-  void revoked() {
-    refuse(Refusal.unauthorized(Verdict.REVOKED));
+  void revoked(Verdict.Refused why) {
+    refuse(Refusal.unauthorized(why));
   }
 
   /** Its session and its token take the rest of a socket's cost. */

@@ -216,9 +216,9 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   }
 
   @Override
-  void revoked() {
+  void revoked(Verdict.Refused why) {
     leaveRooms(false);
-    super.revoked();
+    super.revoked(why);
   }
 
   @Override

@@ -2,11 +2,11 @@ package lantern.edge.port.protocol;
 
 import java.util.Optional;
 import lantern.base.access.Grant;
-import lantern.base.access.Verdict;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Freshness;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.revocation.RequestPasses;
+import lantern.edge.revocation.RequestPasses.Use;
 
 /** Refuses the HTTP requests of one thread whose tokens are revoked, or may be. */
 public record RevokedTokens(RequestPasses passes, Freshness freshness) {
@@ -16,7 +16,7 @@ public record RevokedTokens(RequestPasses passes, Freshness freshness) {
   }
 
   public void checkReader(Grant grant, Region home) throws Refusal {
-    if (barToWriter(grant, home).isPresent()) throw notKnown(ErrorCode.NOT_READY, home);
+    if (bar(grant, home, Use.READING).isPresent()) throw notKnown(ErrorCode.NOT_READY, home);
   }
 
   public void checkWriter(Grant grant, Region home) throws Refusal {
@@ -25,12 +25,17 @@ public record RevokedTokens(RequestPasses passes, Freshness freshness) {
 
   /** Present if that home's revocations are not known here. It refuses a token that is revoked. */
   public Optional<ErrorCode> barToWriter(Grant grant, Region home) throws Refusal {
-    return switch (passes.rule(grant.id(), home)) {
+    return bar(grant, home, Use.WRITING);
+  }
+
+  private Optional<ErrorCode> bar(Grant grant, Region home, Use use) throws Refusal {
+    var ruling = passes.rule(grant.id(), home, use);
+    return switch (ruling) {
       case GOOD -> Optional.empty();
       case UNKNOWN ->
           Optional.of(
               freshness.of(home).cutOff() ? ErrorCode.HOME_UNREACHABLE : ErrorCode.NOT_READY);
-      case REVOKED -> throw Refusal.unauthorized(Verdict.REVOKED);
+      case REVOKED, TOO_OLD -> throw Refusal.unauthorized(ruling.refusal());
     };
   }
 
