@@ -86,6 +86,7 @@ public final class GatewayServer implements LiveConfig.Subject {
                 region,
                 name,
                 security,
+                port::ruleOnOperator,
                 upstream,
                 meters,
                 this::notReady,

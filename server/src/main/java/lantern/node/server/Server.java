@@ -142,6 +142,7 @@ public final class Server implements LiveConfig.Subject {
             live,
             self,
             security,
+            gateway::ruleOnOperator,
             replica,
             freshness,
             gateway::report,
