@@ -50,13 +50,15 @@ public final class GatewayServer implements LiveConfig.Subject {
   private volatile boolean stopping;
 
   private GatewayServer(
-      Config config, Region region, InetSocketAddress client, InetSocketAddress adminAddress)
-      throws IOException {
-    this.live = new LiveConfig(config, config, region, Optional.empty());
-    this.security = Security.open(config);
+      Config file, Region region, InetSocketAddress client, InetSocketAddress adminAddress)
+      throws IOException, InterruptedException {
+    String name = Notation.hostAndPort(adminAddress);
+    this.security = Security.open(file);
+    var config = Server.inherited(file, region, new ReplicaId(name), security);
+    this.live = new LiveConfig(config, file, region, Optional.empty());
+    security.adopt(config);
     this.isWarm = WarmUp.start(config);
     topology = config.topology();
-    String name = Notation.hostAndPort(adminAddress);
     links = linksOf(config, region, name, security, this::census);
     var upstream = links.core;
     search = new FirstSearch(upstream);

@@ -33,6 +33,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.cluster.Voters;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
+import lantern.base.config.InForceFile;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
@@ -99,6 +100,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     this.indexes = indexes;
     this.others = others;
     this.network = new PeerNetwork(core.loop(), config, self, tls, book, new Inbox());
+    network.answerWith(InForceFile.recordOf(config));
 
     var levels = new Levels(Levels.Release.THIS, disk.floor());
     RandomGenerator random = new SecureRandom();
@@ -130,6 +132,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   /** Waits for the core. The disk and the indexes must have every lane of the config by now. */
   void adopt(Config config) {
     network.adopt(config);
+    network.answerWith(InForceFile.recordOf(config));
     core.ask(
             nowNanos -> {
               replica.adopt(policyOf(config));

@@ -31,6 +31,7 @@ import lantern.base.topic.Freshness;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.Admin;
 import lantern.node.net.AddressBook;
+import lantern.node.net.InForceQuestion;
 import lantern.slices.consume.UpstreamReport;
 import lantern.storage.disk.Disk;
 import lantern.storage.index.IndexLimits;
@@ -71,18 +72,21 @@ public final class Server implements LiveConfig.Subject {
   private volatile boolean isStopping;
 
   private Server(Config file, ReplicaId self, Path data, Optional<String> bindHost)
-      throws IOException {
+      throws IOException, InterruptedException {
     this.self = self;
     var listed = file.replica(self);
     record = new InForceFile(data);
-    live = new LiveConfig(record.formerOr(file), file, listed.region(), Optional.of(self));
+    security = Security.open(file, self);
+    var own = record.former(file);
+    var former = own.isPresent() ? own.get() : inherited(file, listed.region(), self, security);
+    live = new LiveConfig(former, file, listed.region(), Optional.of(self));
     var config = live.get();
+    security.adopt(config);
     topology = config.topology();
     var addressFile = data.resolve("addresses");
     var book = AddressBook.read(addressFile, hostsIn(config), ADDRESS_WRITER);
     var binding = new Binding(bindHost, book);
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
-    security = Security.open(config, self);
     var isWarm = WarmUp.start(config);
     disk = Disk.open(data, config.cluster(), self, topology, core::wake);
     book.keepIn(addressFile);
@@ -156,6 +160,12 @@ public final class Server implements LiveConfig.Subject {
                     .map(OtherColumns::report)
                     .orElse(CompletableFuture.completedFuture(UpstreamReport.NONE)),
             meters));
+  }
+
+  /** For a process with no record: the file, less what its region still holds back. */
+  static Config inherited(Config file, Region region, ReplicaId self, Security security)
+      throws InterruptedException {
+    return InForceFile.inherited(InForceQuestion.ask(file, region, self, security.peerTls()), file);
   }
 
   @Override

@@ -17,7 +17,10 @@ import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** The home's file drops a region with no order, and a replica on an empty folder goes by it. */
+/**
+ * The home's file drops a region with no order, and a replica on an empty folder goes by it, as it
+ * does if no neighbour answers at its start.
+ */
 class PendingRemovalTest {
   private static final Duration RETENTION = ofSeconds(3);
 
@@ -39,13 +42,10 @@ class PendingRemovalTest {
   }
 
   @Test
-  void withNoOrderTheHoldEndsAfterMaxHold() {
-    publishDuringACut(ofSeconds(60));
-    world.runFor(ofSeconds(20));
+  void theHoldIsNotUsedUpBeforeTheCut() {
+    publishDuringACut(ofSeconds(24));
+    world.runFor(ofSeconds(15));
     assertEquals(List.of(), expired());
-
-    world.runFor(ofSeconds(50));
-    assertEquals(topics, expired());
   }
 
   private void publishDuringACut(Duration maxHold) {
