@@ -151,18 +151,17 @@ final class Acceptor {
     if (isGateway != greeting.isFromGateway()) {
       throw new WireReader.Malformed("it asks for a service that is not for its kind");
     }
-    boolean mayCall = topology.has(greeting.from()) || greeting.isRollCall();
+    boolean mayCall =
+        topology.has(greeting.from())
+            || greeting.isRollCall()
+            || greeting.purpose() == Greeting.IN_FORCE;
     if (!isGateway && (!mayCall || greeting.from().equals(self))) {
       throw new WireReader.Malformed("it is not in this replica's config file");
     }
     if (!greeting.to().equals(self)) {
       throw new WireReader.Malformed(greeting.from() + " has this address for another replica");
     }
-    if (isGateway
-        && !channels
-            .tls
-            .map(peers -> peers.allowsGateway(Channels.tlsSession(channel)))
-            .orElse(true)) {
+    if (isGateway && !mayBeGateway(channel)) {
       throw new WireReader.Malformed("its certificate does not name " + PeerTls.GATEWAY_NAME);
     }
     if (!isGateway && !isCertified(channel, greeting)) {
@@ -170,7 +169,15 @@ final class Acceptor {
     }
   }
 
+  private boolean mayBeGateway(Channel channel) {
+    return channels
+        .tls
+        .map(peers -> peers.allowsGateway(Channels.tlsSession(channel)))
+        .orElse(true);
+  }
+
   private boolean isCertified(Channel channel, Greeting greeting) {
+    if (greeting.purpose() == Greeting.IN_FORCE && mayBeGateway(channel)) return true;
     if (topology.has(greeting.from())) return channels.isCertified(channel, greeting.from());
     return channels
         .tls

@@ -44,6 +44,10 @@ final class Dialler {
       @Nullable Service service,
       Consumer<ByteBuffer> frames,
       Runnable greeted) {
+    dialFor(Greeting.purposeOf(Optional.ofNullable(service)), connection, frames, greeted);
+  }
+
+  void dialFor(long purpose, Connection connection, Consumer<ByteBuffer> frames, Runnable greeted) {
     if (!hasDialled) {
       hasDialled = true;
       loop.scheduleWithFixedDelay(addresses::lookUpMissing, 0, LOOK_UP_AGAIN_SECONDS, SECONDS);
@@ -56,7 +60,7 @@ final class Dialler {
               loop.execute(
                   () ->
                       found.ifPresentOrElse(
-                          address -> connect(address, connection, service, frames, greeted),
+                          address -> connect(address, connection, purpose, frames, greeted),
                           connection::close));
             });
   }
@@ -64,11 +68,10 @@ final class Dialler {
   private void connect(
       InetSocketAddress address,
       Connection connection,
-      @Nullable Service service,
+      long purpose,
       Consumer<ByteBuffer> frames,
       Runnable greeted) {
     if (connection.isClosed()) return;
-    long purpose = Greeting.purposeOf(Optional.ofNullable(service));
     var greeting =
         new Greeting(
             channels.releases.own(purpose),
@@ -84,7 +87,7 @@ final class Dialler {
     client.handler(
         Channels.initializer(
             channel -> {
-              if (service == Service.GATEWAY) Preface.queue(channel);
+              if (greeting.isFromGateway()) Preface.queue(channel);
               channels.tls.ifPresent(
                   peerTls -> channel.pipeline().addLast(peerTls.dialling(channel.alloc())));
               channel.pipeline().addLast(channels.receiver(channel, _ -> {}));

@@ -12,7 +12,8 @@ import lantern.base.peer.WireWriter;
  * same in every format, so that a process can say whom it refuses and why.
  *
  * @param cluster the sender's {@code cluster} setting. Before 0.6.0 it could be empty.
- * @param purpose {@link #DATAGRAMS}, or one more than the place of a {@link Service}
+ * @param purpose {@link #DATAGRAMS}, {@link #IN_FORCE}, or one more than the place of a {@link
+ *     Service}
  */
 record Greeting(
     Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose, HomeSizes homes) {
@@ -39,6 +40,9 @@ record Greeting(
   /** The peer format is this, plus the floor. Formats 1 and 2 came before feature levels. */
   private static final int FORMATS_BEFORE_LEVELS = 2;
 
+  /** The purpose of an {@link InForceQuestion}. Those below it are left for services. */
+  static final long IN_FORCE = 100;
+
   private static final long DATAGRAMS = 0;
   private static final String PRODUCT = "lantern";
 
@@ -52,7 +56,7 @@ record Greeting(
 
   /** Empty for a session of datagrams, and for a service that this release does not have. */
   Optional<Service> service() {
-    return isForDatagrams() || !isForKnownPurpose()
+    return isForDatagrams() || purpose > Service.values().length
         ? Optional.empty()
         : Optional.of(Service.values()[(int) purpose - 1]);
   }
@@ -62,7 +66,7 @@ record Greeting(
   }
 
   boolean isForKnownPurpose() {
-    return purpose <= Service.values().length;
+    return purpose <= Service.values().length || purpose == IN_FORCE;
   }
 
   boolean isFromGateway() {

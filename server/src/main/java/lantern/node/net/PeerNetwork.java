@@ -39,6 +39,7 @@ public final class PeerNetwork implements Network, Datagrams {
   private final Acceptor acceptor;
   private final DatagramNetwork datagrams;
   private volatile List<PeerNetwork> forGateways = List.of();
+  private volatile byte[] inForce = {};
 
   public PeerNetwork(
       EventLoop loop, Config config, ReplicaId self, Optional<PeerTls> tls, Inbox inbox) {
@@ -68,6 +69,11 @@ public final class PeerNetwork implements Network, Datagrams {
     config.replicas().forEach(replica -> book.alsoKeep(replica.peer().getHostString()));
     addresses.list(config.replicas());
     topology.become(config.topology(), System.nanoTime());
+  }
+
+  /** Sets the answer to each {@link InForceQuestion}. Safe on any thread. */
+  public void answerWith(byte[] record) {
+    inForce = record;
   }
 
   /** Has each gateway served by the next of these, which run on other threads. Call it first. */
@@ -166,6 +172,7 @@ public final class PeerNetwork implements Network, Datagrams {
 
     private Consumer<ByteBuffer> unguarded(Connection connection, Greeting greeting) {
       if (greeting.isForDatagrams()) return frame -> datagrams.receive(connection, frame);
+      if (greeting.purpose() == Greeting.IN_FORCE) return _ -> connection.close();
       var link = new Link(connection);
       var service = greeting.service().orElseThrow();
       return frame -> inbox.receive(service, link, frame);
@@ -174,6 +181,10 @@ public final class PeerNetwork implements Network, Datagrams {
     @Override
     public void opened(Connection connection, Greeting greeting) {
       if (greeting.isForDatagrams()) datagrams.opened(connection);
+      if (greeting.purpose() == Greeting.IN_FORCE) {
+        connection.send(inForce, new byte[0]);
+        connection.flush();
+      }
     }
   }
 }

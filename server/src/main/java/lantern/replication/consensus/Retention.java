@@ -102,7 +102,10 @@ public final class Retention {
     for (var lane : kept) lane.byRegion.values().forEach(it -> it.retain(next.safeRetention()));
   }
 
-  /** One that this replica's own file lacks counts as out of reach. */
+  /**
+   * This replica cannot hear one that its own file lacks, so it never calls that one absent. Only
+   * an order or a shortage of disk ends such a hold.
+   */
   void alsoHoldFor(List<Region> regions) {
     isRelistDue |= !regions.equals(neighboursRegions);
     neighboursRegions = regions;
@@ -144,7 +147,7 @@ public final class Retention {
     for (var each : receiptsOf(lane, nowNanos).entrySet()) {
       var region = each.getKey();
       var receipts = each.getValue();
-      if (region.equals(home)) continue;
+      if (region.equals(home) || !topology.has(region)) continue;
       boolean isStalled = receipts.isStill(nowNanos) && lags(receipts, log, clockMillis, nowNanos);
       if (receipts.isPresent(nowNanos) && !isStalled) continue;
       var absence = absenceOf(region, recorded);
@@ -192,8 +195,9 @@ public final class Retention {
       if (!isAway || !isOverdue(receipts, absence, log, clockMillis, nowNanos)) {
         reached = Math.min(reached, has);
       }
+      boolean isUnheard = absence != null || !topology.has(each.getKey());
       boolean givesWay =
-          !holds && isAway && (absence != null || lags(receipts, log, clockMillis, nowNanos));
+          !holds && isAway && (isUnheard || lags(receipts, log, clockMillis, nowNanos));
       if (!givesWay) expired = Math.min(expired, had);
     }
     var last = log.last();
