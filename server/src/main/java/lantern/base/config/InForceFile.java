@@ -1,5 +1,7 @@
 package lantern.base.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import lantern.base.cluster.Residency;
 import org.jspecify.annotations.Nullable;
@@ -27,21 +30,44 @@ public final class InForceFile {
     this.path = dataFolder.resolve("in-force.yaml");
   }
 
-  /** What was last in force, or else the file. A folder of another cluster is refused later. */
-  public Config formerOr(Config file) {
-    // An index with no record is of 0.5.0, which kept every home.
-    if (!Files.exists(path))
-      return Files.exists(path.resolveSibling("index")) ? file.with(Residency.ANYWHERE) : file;
+  /** What was last in force, if it is known. A folder of another cluster is refused later. */
+  public Optional<Config> former(Config file) {
+    if (!Files.exists(path)) {
+      // An index with no record is of 0.5.0, which kept every home.
+      boolean hasIndex = Files.exists(path.resolveSibling("index"));
+      return hasIndex ? Optional.of(file.with(Residency.ANYWHERE)) : Optional.empty();
+    }
     try {
       var former = Config.load(path);
-      return former.cluster().equals(file.cluster()) ? former : file;
+      return Optional.of(former).filter(it -> it.cluster().equals(file.cluster()));
     } catch (ConfigException damage) {
       LOG.log(
           System.Logger.Level.WARNING,
-          "{0}; the config file is taken as it is",
+          "{0}; the neighbours are asked what is in force",
           damage.getMessage());
-      return file;
+      return Optional.empty();
     }
+  }
+
+  /** The record as it is given to a process that has none. */
+  public static byte[] recordOf(Config config) {
+    return textOf(config).getBytes(UTF_8);
+  }
+
+  /** The file, less whatever it would delete under any of these records. */
+  public static Config inherited(List<byte[]> records, Config file) {
+    var held = file;
+    for (byte[] record : records) {
+      Config theirs;
+      try {
+        theirs = ConfigReader.read(Setting.parse(Path.of("a replica's in-force.yaml"), record));
+      } catch (ConfigException ofLaterRelease) {
+        LOG.log(System.Logger.Level.WARNING, "{0}; it is passed over", ofLaterRelease.getMessage());
+        continue;
+      }
+      held = new ConfigChange(theirs, held).held();
+    }
+    return held;
   }
 
   /** Call it only once the folder is known to be this process's own. It writes only news. */

@@ -28,12 +28,21 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 record Setting(Path file, int line, String name, Node node) {
   static Setting load(Path file) {
     try {
-      var text = new UnicodeReader(new ByteArrayInputStream(SmallFiles.read(file)));
+      return parse(file, SmallFiles.read(file));
+    } catch (IOException e) {
+      throw new ConfigException(file + ": " + e.getMessage());
+    }
+  }
+
+  /**
+   * @param file only names the text in errors
+   */
+  static Setting parse(Path file, byte[] content) {
+    try {
+      var text = new UnicodeReader(new ByteArrayInputStream(content));
       Node top = new Yaml().compose(text);
       if (top == null) throw new ConfigException(file + ": is empty; `lantern init` writes one");
       return new Setting(file, lineOf(top), "", top);
-    } catch (IOException e) {
-      throw new ConfigException(file + ": " + e.getMessage());
     } catch (MarkedYAMLException e) {
       String context =
           e.getContextMark() == null

@@ -117,7 +117,10 @@ class LiveConfigTest implements LiveConfig.Subject {
   private LiveConfig start() {
     var config = Config.load(file);
     return new LiveConfig(
-        record.formerOr(config), config, new Region("a"), Optional.of(new ReplicaId("a1")));
+        record.former(config).orElse(config),
+        config,
+        new Region("a"),
+        Optional.of(new ReplicaId("a1")));
   }
 
   private void write(String text) throws IOException {
