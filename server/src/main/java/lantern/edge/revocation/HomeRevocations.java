@@ -31,7 +31,7 @@ final class HomeRevocations {
   /** How long either proof that it lacks none lasts. It leaves time for the home's answer. */
   private static final long PROOF_NANOS = SECONDS.toNanos(3);
 
-  /** A process that starts has this long to reach a home, before a cut excuses it. */
+  /** After a start or a cut, a process has this long to reach a home, before failing excuses it. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(10);
 
   /** One key's head in this home. */
@@ -99,6 +99,7 @@ final class HomeRevocations {
   private final NoticeCount sent;
   private final long startedNanos;
   private long openedNanos;
+  private long triesFromNanos;
 
   /** The process can answer for its topics, though perhaps from an old disk. */
   private boolean isOpen;
@@ -131,7 +132,7 @@ final class HomeRevocations {
 
   /** A copy that is cut off may be read: it lacks the home's newer events too. */
   boolean isKnownFor(Use use) {
-    return use == Use.WRITING ? isCurrent : isReadable;
+    return isCurrent || (use != Use.WRITING && isReadable && !hasJustHealed());
   }
 
   boolean hasBeenKnown() {
@@ -180,7 +181,7 @@ final class HomeRevocations {
           lookUp(user, !isCurrent);
       }
     }
-    if (!isOpen) openedNanos = all.nowNanos();
+    if (!isOpen) triesFromNanos = openedNanos = all.nowNanos();
     isOpen = true;
   }
 
@@ -204,6 +205,10 @@ final class HomeRevocations {
     }
   }
 
+  private boolean hasJustHealed() {
+    return wasCutOff && !all.freshness.of(region).cutOff();
+  }
+
   private void judge(Standing standing) {
     long nowNanos = all.nowNanos();
     boolean isDated = standing.asOfNanos().isPresent();
@@ -218,7 +223,8 @@ final class HomeRevocations {
         lagNanos <= Math.min(PROOF_NANOS, nowNanos - startedNanos)
             || (hasEveryNotice && sent.isAtMost(notices, nowNanos - PROOF_NANOS))
             || (isDated && sent.isBeforeUpgrade());
-    boolean hasHadTime = wasReadable || nowNanos - openedNanos > CATCH_UP_NANOS;
+    if (hasHealed) triesFromNanos = nowNanos;
+    boolean hasHadTime = (wasReadable && wasCutOff) || nowNanos - triesFromNanos > CATCH_UP_NANOS;
     if (isCurrent) isReadable = true;
     else if (hasHealed || !isDated || sent.isAbove(notices)) isReadable = false;
     else isReadable |= hasHadTime && (standing.cutOff() || sent.hasFailed());

@@ -46,12 +46,12 @@ public final class Revocations {
   private static final long CLOCKS_DIFFER_SECONDS = 60;
 
   final PublishService publisher;
+  final Freshness freshness;
   final HeadFollowers heads;
   final RecentRevocations recent;
   final RevocationMeters meters;
 
   private final Supplier<List<Region>> regions;
-  private final Freshness freshness;
   private final LongSupplier wallMillis;
   private final Map<Region, HomeRevocations> homes = new LinkedHashMap<>();
   private final Map<RevocationKey, KeyInUse> inUse = new LinkedHashMap<>();
