@@ -10,10 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import lantern.base.access.Authority;
 import lantern.base.access.PeerTls;
 import lantern.base.config.Config;
@@ -41,18 +39,6 @@ import picocli.CommandLine.Parameters;
 final class InitCommand implements Callable<Void> {
   private static final String CONFIG = "lantern.yaml";
   private static final String GATEWAY_FOLDER = "gateway";
-  private static final String SETTINGS =
-      """
-      cluster: lantern-%08x
-      retention: 10m
-      max_hold: 30m
-      drain: 20s
-      auth: {hmac_secret_file: jwt.key}
-      # Browsers do not trust this cluster's own authority. For them, replace these two files.
-      client_tls: {cert: client-cert.pem, key: client-key.pem}
-      peer_tls: {ca: ca.pem, cert: peer-cert.pem, key: peer-key.pem}
-      regions:
-      """;
 
   @Parameters(paramLabel = "DIR", description = "The folder to write to.")
   private Path dir = Path.of("");
@@ -62,6 +48,16 @@ final class InitCommand implements Callable<Void> {
       paramLabel = "NAME=HOST,...",
       description = "A region and its machines. Default: local, three replicas on this machine.")
   private List<String> regions = new ArrayList<>();
+
+  @Option(
+      names = "--pods",
+      paramLabel = "NAME=COUNT[,DOMAIN]",
+      description =
+          "A region for the Helm chart, whose pods share one folder. DOMAIN starts with their"
+              + " namespace. Default: "
+              + FirstConfig.POD_DOMAIN
+              + ".")
+  private List<String> pods = new ArrayList<>();
 
   @Option(
       names = "--gateway-host",
@@ -86,13 +82,39 @@ final class InitCommand implements Callable<Void> {
         new Authority(
             new KeyFile(dir.resolve("ca.pem"), "the authority"),
             new KeyFile(dir.resolve("ca.key"), "the authority"));
-    for (Config.Replica replica : config.replicas()) {
-      String id = replica.id().name();
-      copyTokenKeys(config, id);
-      fillFolder(id, id, List.of(replica.client().getHostString()), false, authority);
+    List<KeyFolder> folders = folders(config);
+    for (KeyFolder folder : folders) {
+      copyTokenKeys(config, folder.name());
+      fillFolder(folder.name(), folder.peerName(), folder.clientHosts(), false, authority);
     }
     fillGatewayFolder(config, authority);
+    if (folders.getFirst().isForPods()) explainPods(folders.getFirst());
+    else explainMachines(config);
+    return null;
+  }
 
+  private static List<KeyFolder> folders(Config config) {
+    return config.replicas().stream().map(KeyFolder::of).distinct().toList();
+  }
+
+  private void explainPods(KeyFolder first) {
+    System.out.printf(
+        """
+        Wrote %s, and a folder for each region's pods. Keep %s out of Kubernetes.
+        Install each region like this, from the release archive:
+          kubectl create namespace %s
+          kubectl -n %3$s create secret generic %4$s-keys --from-file=%5$s
+          helm -n %3$s install %4$s deploy/kubernetes/chart --set image=IMAGE --set-file config=%1$s
+        docs/guides/kubernetes.md has the rest.
+        """,
+        dir.resolve(CONFIG),
+        dir.resolve("ca.key"),
+        first.peerName().split("\\.", -1)[2],
+        first.name(),
+        dir.resolve(first.name()));
+  }
+
+  private void explainMachines(Config config) {
     String first = config.replicas().getFirst().id().name();
     System.out.printf(
         """
@@ -109,14 +131,13 @@ final class InitCommand implements Callable<Void> {
         dir.resolve(first).resolve(CONFIG),
         first,
         dir.resolve(GATEWAY_FOLDER));
-    return null;
   }
 
   /** A new one would not match what the replicas hold, and would be copied over it. */
   private boolean isYetToBeMade(String name, Config config) {
     if (Files.exists(dir.resolve(name))) return false;
-    for (Config.Replica replica : config.replicas()) {
-      Path copy = dir.resolve(replica.id().name()).resolve(name);
+    for (KeyFolder folder : folders(config)) {
+      Path copy = dir.resolve(folder.name()).resolve(name);
       if (Files.exists(copy)) {
         throw new ConfigException(
             "%s is missing; copy %s there, or delete the replicas' folders to start with new keys"
@@ -135,43 +156,13 @@ final class InitCommand implements Callable<Void> {
   }
 
   private Config newConfig() throws IOException {
-    write(dir.resolve(CONFIG), configText());
+    write(dir.resolve(CONFIG), FirstConfig.of(regions, pods));
     try {
       return Config.load(dir.resolve(CONFIG));
     } catch (ConfigException e) {
       Files.delete(dir.resolve(CONFIG));
       throw e;
     }
-  }
-
-  /** Replicas that share a host get the next ports up. */
-  private String configText() {
-    var text = new StringBuilder(SETTINGS.formatted(ThreadLocalRandom.current().nextInt()));
-    var countByHost = new HashMap<String, Integer>();
-    for (String region :
-        regions.isEmpty() ? List.of("local=127.0.0.1,127.0.0.1,127.0.0.1") : regions) {
-      String[] nameAndHosts = region.split("=", 2);
-      try {
-        if (nameAndHosts.length < 2) throw new IllegalArgumentException("expected NAME=HOST,...");
-        String name = Notation.name(nameAndHosts[0]);
-        text.append("  ").append(name).append(":\n");
-        int number = 0;
-        for (String host : nameAndHosts[1].split(",", -1)) {
-          int offset = countByHost.merge(host, 1, Integer::sum) - 1;
-          text.append(
-              "    - {id: %s-%d, client: \"%s\", peer: \"%s\", admin: \"%s\"}\n"
-                  .formatted(
-                      name,
-                      ++number,
-                      address(host, 8080 + offset),
-                      address(host, 7400 + offset),
-                      address(host, 9400 + offset)));
-        }
-      } catch (IllegalArgumentException e) {
-        throw new ConfigException("--region " + region + ": " + e.getMessage());
-      }
-    }
-    return text.toString();
   }
 
   private static String checkedHost(String host) {
@@ -182,13 +173,9 @@ final class InitCommand implements Callable<Void> {
     }
   }
 
-  private static String address(String host, int port) {
-    return Notation.hostAndPort(Notation.address(host + ":" + port));
-  }
-
   private void fillGatewayFolder(Config config, Authority authority)
       throws IOException, GeneralSecurityException {
-    if (config.replicas().stream().anyMatch(one -> one.id().name().equals(GATEWAY_FOLDER))) {
+    if (folders(config).stream().anyMatch(one -> one.name().equals(GATEWAY_FOLDER))) {
       throw new ConfigException("a replica named gateway has the gateways' folder; rename it");
     }
     var hosts = gatewayHosts.isEmpty() ? List.of("localhost", "127.0.0.1") : gatewayHosts;

@@ -191,6 +191,29 @@ class InitCommandTest {
     }
   }
 
+  @Test
+  void aRegionsPodsShareAFolderThatAlsoSuitsLaterPods() throws IOException {
+    String domain = "a-namespace-whose-name-is-longer-than-most-would-be.svc.cluster.local";
+    assertEquals(0, init("--pods", "lisbon=2," + domain, "--region", "sydney=b.example"));
+    String certificate = read("lisbon/peer-cert.pem");
+    Files.writeString(
+        dir.resolve("lantern.yaml"), read("lantern.yaml").replace("lisbon-1", "lisbon-7"));
+    assertEquals(0, init());
+
+    assertEquals(certificate, read("lisbon/peer-cert.pem"));
+    assertFalse(Files.exists(dir.resolve("lisbon-0")));
+    assertTrue(read("sydney-1/lantern.yaml").contains("lisbon-7.lisbon." + domain + ":7400"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"lisbon", "lisbon=0", "lisbon=three", "lisbon=3,example.com", "Lis_bon=3"})
+  void podsThatKubernetesCannotNameAreRefused(String pods) {
+    assertEquals(1, init("--pods", pods));
+
+    assertTrue(errors.toString().startsWith("lantern: --pods " + pods + ": "), errors.toString());
+  }
+
   private int init(String... options) {
     var words = Stream.concat(Stream.of("init", dir.toString()), Stream.of(options));
     return Main.commandLine().setErr(new PrintWriter(errors)).execute(words.toArray(String[]::new));
