@@ -26,10 +26,10 @@ spec:
             requests: {cpu: 100m, memory: 512Mi}
             limits: {memory: 512Mi}
           volumeMounts:
-            - {name: keys, mountPath: /keys}
+            - {name: config-and-keys, mountPath: /keys}
             - {name: tmp, mountPath: /tmp}
       volumes:
-        - name: keys
+        - name: config-and-keys
           projected:
             defaultMode: 0440
             sources:

@@ -89,11 +89,11 @@ spec:
             limits: {memory: 1Gi}
           {{- include "lantern.probes" . | nindent 10 }}
           volumeMounts:
-            - {name: keys, mountPath: /keys}
+            - {name: config-and-keys, mountPath: /keys}
             # For native libraries, and the half-sent frames of stalled readers.
             - {name: tmp, mountPath: /tmp}
       volumes:
-        - name: keys
+        - name: config-and-keys
           projected:
             defaultMode: 0440
             sources:

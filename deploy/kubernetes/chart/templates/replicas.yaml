@@ -95,12 +95,12 @@ spec:
             - {name: data, mountPath: /data}
             - {name: guard, mountPath: /guard}
             # No subPath, so that a changed config and rotated keys arrive.
-            - {name: keys, mountPath: /keys}
+            - {name: config-and-keys, mountPath: /keys}
             - {name: marker, mountPath: /dev/shm}
             # Native libraries are unpacked here.
             - {name: tmp, mountPath: /tmp}
       volumes:
-        - name: keys
+        - name: config-and-keys
           projected:
             defaultMode: 0440
             # The later source hides any copy of the config that is in the secret.
