@@ -15,7 +15,7 @@ import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.Test;
 
-/** Rolling restarts as the Kubernetes manifest does them: each new pod is a rebooted machine. */
+/** Rolling restarts as the Helm chart does them: each new pod is a rebooted machine. */
 class RollingRestartTest {
   private World world;
   private List<Machine> pods;
