@@ -1,3 +1,6 @@
+/** For each home that only some regions serve, addresses in those regions. */
+export type Homes = Readonly<Record<string, readonly string[]>>;
+
 /** The replicas to try, in turn from a random one, so that clients spread over them. */
 export class Addresses {
   readonly #urls: readonly string[];
@@ -20,6 +23,11 @@ export class Addresses {
       return new URL(`${scheme}${secure}://${rest}${path}`).href;
     });
     return new Addresses(urls);
+  }
+
+  static byHome(homes: Homes | undefined, scheme: 'ws' | 'http', path: string) {
+    const entries = Object.entries(homes ?? {});
+    return new Map(entries.map(([home, list]) => [home, Addresses.of(list, scheme, path)]));
   }
 
   /** The same replicas, with turns of their own. */

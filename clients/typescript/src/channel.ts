@@ -1,6 +1,6 @@
 import { reconnectMs } from './backoff.ts';
 import type { Connection } from './connection.ts';
-import { LanternError, notify } from './error.ts';
+import { LanternError, notify, refusalOf } from './error.ts';
 import type { EventFrame, HomeState, ResetReason, TopicFrame } from './frames.ts';
 import { eventOf, type Subscriber, type TopicState } from './subscription.ts';
 
@@ -113,7 +113,7 @@ export class Channel {
         break;
       }
       case 'error':
-        this.#refused(new LanternError(frame.error, `${this.#topic}: ${frame.message}`));
+        this.#refused(refusalOf(this.#topic, frame));
     }
   }
 
@@ -250,6 +250,7 @@ export class Channel {
     if (PASSING_ERRORS.has(error.code)) {
       this.#phase = 'backing_off';
       this.#retryTimer = setTimeout(() => this.restart(), reconnectMs(this.#failures++));
+      if (error.limit && this.#failures === 1) this.#host.report(error);
       this.settle();
       return;
     }

@@ -1,6 +1,17 @@
+/** What a replica may say beside an error's code. */
+export interface Details {
+  readonly head?: number;
+  readonly regions?: readonly string[];
+  readonly limit?: string;
+}
+
 /** Anything that went wrong. Programs look at `code`; `message` is for people. */
 export class LanternError extends Error {
   override readonly name = 'LanternError';
+  /** With `wrong_region`: the regions that serve the topic's home. */
+  declare readonly regions?: readonly string[];
+  /** With `overloaded`: `'token'` if the token's own limit was passed. */
+  declare readonly limit?: string;
 
   constructor(
     /** One of the server's error codes, or one of the client's own. */
@@ -13,6 +24,16 @@ export class LanternError extends Error {
   ) {
     super(message);
   }
+}
+
+/** A replica's refusal of something that was asked of a topic. */
+export function refusalOf(
+  topic: string,
+  { error, message, head, regions, limit }: Details & { error: string; message: string },
+): LanternError {
+  const advice = regions ? `; give this home an address of ${regions.join(' or ')} in "homes"` : '';
+  const refusal = new LanternError(error, `${topic}: ${message}${advice}`, head);
+  return Object.assign(refusal, regions && { regions }, limit && { limit });
 }
 
 /**

@@ -1,3 +1,4 @@
+import type { Details } from './error.ts';
 import type { Roster } from './presence.ts';
 
 /** What a client may send. */
@@ -22,7 +23,7 @@ export type TopicFrame =
   | ({ type: 'reset'; reason: ResetReason; wait_ms?: number } & Placed)
   | ErrorFrame;
 
-export type ErrorFrame = {
+export type ErrorFrame = Details & {
   type: 'error';
   topic?: string;
   error: string;

@@ -1,7 +1,8 @@
+import { Addresses, type Homes } from './addresses.ts';
 import { bind } from './bind.ts';
 import { Channel, type Host } from './channel.ts';
 import { Connection, type ConnectionOptions, type ConnectionState } from './connection.ts';
-import { LanternError, notify } from './error.ts';
+import { LanternError, notify, refusalOf } from './error.ts';
 import { Follower, type FollowerHost, type FollowOptions } from './follow.ts';
 import type { Frame, HomeState } from './frames.ts';
 import { type JoinOptions, type Membership, Rooms } from './presence.ts';
@@ -17,6 +18,8 @@ export interface Status {
 }
 
 export interface LanternOptions extends ConnectionOptions {
+  /** These homes' topics use these addresses, over a connection for each home. */
+  homes?: Homes;
   onState?(state: ConnectionState): void;
   onStatus?(status: Status): void;
   /** Trouble that the client is already working around. By default it goes to the console. */
@@ -43,6 +46,8 @@ export class Lantern {
   readonly #watchHost: Host;
   /** A connection has one stream of a topic, so this one watches those that are also subscribed. */
   #second: Lantern | undefined;
+  /** For the `homes` that have been used. */
+  readonly #abroad = new Map<string, Lantern>();
   readonly #followers = new Set<Follower>();
   /** What the replica last said of each home. */
   readonly #homes = new Map<string, Status>();
@@ -53,6 +58,7 @@ export class Lantern {
 
   constructor(options: LanternOptions) {
     this.#options = options;
+    Addresses.byHome(options.homes, 'ws', ''); // A bad address throws now, and not on first use.
     const connection = new Connection(options, {
       opened: () => this.#startAfresh(),
       state: (state) => this.#entered(state),
@@ -97,7 +103,7 @@ export class Lantern {
     if (!Number.isInteger(last) || last < 0 || last > MAX_LAST) {
       throw new RangeError('last is a whole number of events, up to 1,000');
     }
-    return this.#read(topic, options);
+    return this.#clientOf(topic).#read(topic, options);
   }
 
   /** Gives a topic's newest event, and then newer ones. It skips any that are out of date. */
@@ -109,6 +115,10 @@ export class Lantern {
     if (!PACES.includes(options.everyMs ?? 0)) {
       throw new RangeError('everyMs is 0, 250, 1000 or 5000');
     }
+    return this.#clientOf(topic).#watch(topic, options);
+  }
+
+  #watch(topic: string, options: WatchOptions): Subscription {
     const isOnSecond = this.#second ? this.#second.#watches.has(topic) : false;
     const client = isOnSecond || this.#channels.has(topic) ? this.#secondClient() : this;
     const watch = client.#watches.get(topic) ?? new Watch(topic, client.#watchHost);
@@ -122,8 +132,9 @@ export class Lantern {
   follow<T = unknown>(topic: string, options: FollowOptions<T>): Subscription {
     this.#check(topic);
     if (!options.onEvent || !options.load) throw new TypeError('follow needs load and onEvent');
-    const follower = new Follower(topic, options, this.#followerHost);
-    this.#followers.add(follower);
+    const client = this.#clientOf(topic);
+    const follower = new Follower(topic, options, client.#followerHost);
+    client.#followers.add(follower);
     return handle(topic, follower, () => follower.close());
   }
 
@@ -133,12 +144,12 @@ export class Lantern {
     options: JoinOptions<State, Info>,
   ): Membership<State> {
     this.#check(topic);
-    return this.#rooms.join(topic, options);
+    return this.#clientOf(topic).#rooms.join(topic, options);
   }
 
   /** Calls the token function now, and goes on with its token. Rejects with `no_token`. */
   async renewToken(): Promise<void> {
-    await Promise.all([this.#host.connection.renewToken(), this.#second?.renewToken()]);
+    await Promise.all([this.#host.connection, ...this.#others()].map((one) => one.renewToken()));
   }
 
   /** Ends the connection and every subscription. Their cursors stay readable. */
@@ -147,17 +158,35 @@ export class Lantern {
     for (const follower of this.#followers) follower.end();
     this.#channels.clear();
     this.#watches.clear();
-    this.#second?.close();
+    for (const other of this.#others()) other.close();
   }
 
   #secondClient(): Lantern {
-    this.#second ??= new Lantern({
-      ...this.#options,
-      onState: undefined,
-      onStatus: undefined,
-      onError: (error) => (this.#second?.error ? this.#signOut(error) : this.#report(error)),
-    });
+    this.#second ??= this.#another({ onStatus: undefined });
     return this.#second;
+  }
+
+  #clientOf(topic: string): Lantern {
+    const [home, { homes = {} }] = [homeOf(topic), this.#options];
+    if (!Object.keys(homes).includes(home)) return this;
+    const client = this.#abroad.get(home) ?? this.#another({ addresses: homes[home] });
+    this.#abroad.set(home, client);
+    return client;
+  }
+
+  #another(changes: Partial<LanternOptions>): Lantern {
+    const client: Lantern = new Lantern({
+      ...this.#options,
+      homes: undefined,
+      onState: undefined,
+      onError: (error) => (client.error ? this.#signOut(error) : this.#report(error)),
+      ...changes,
+    });
+    return client;
+  }
+
+  #others(): Lantern[] {
+    return [...this.#abroad.values(), ...(this.#second ? [this.#second] : [])];
   }
 
   #signOut(error: LanternError): void {
@@ -216,7 +245,7 @@ export class Lantern {
 
   #receive(frame: Frame, text: string): void {
     if (frame.type === 'error' && frame.request === 'join') {
-      const error = new LanternError(frame.error, `${frame.topic}: ${frame.message}`);
+      const error = refusalOf(`${frame.topic}`, frame);
       this.#rooms.byTopic.get(frame.topic ?? '')?.refused(error);
       return;
     }

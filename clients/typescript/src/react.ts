@@ -83,7 +83,7 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
   useInsertionEffect(() => () => tokens.unmounted(latest), [latest]);
   // React 18 skips that clean-up if the component is removed while it is suspended.
   useEffect(() => () => tokens.unmounted(latest), [latest]);
-  const identity = [JSON.stringify(addresses), user, isSignedOut, Boolean(token)];
+  const identity = [JSON.stringify([addresses, options.homes]), user, isSignedOut, Boolean(token)];
   const lantern = useOwned<Lantern | undefined>(identity, undefined, (show) => {
     if (isSignedOut) return;
     const jwtOf = tokens.readerFor(user, latest);

@@ -1,6 +1,6 @@
 import { reconnectMs } from './backoff.ts';
 import { type Host, PASSING_ERRORS, stateOf } from './channel.ts';
-import { LanternError, notify } from './error.ts';
+import { type LanternError, notify, refusalOf } from './error.ts';
 import type { ErrorFrame, NoValueReason, WatchFrame } from './frames.ts';
 import { eventOf, type LanternEvent, type Position, type TopicState } from './subscription.ts';
 
@@ -88,7 +88,7 @@ export class Watch {
 
   receive(frame: WatchFrame | ErrorFrame, text: string): void {
     if (frame.type === 'error') {
-      this.#refused(new LanternError(frame.error, `${this.#topic}: ${frame.message}`));
+      this.#refused(refusalOf(this.#topic, frame));
       return;
     }
     if (frame.type === 'watching') {
@@ -159,6 +159,7 @@ export class Watch {
     if (PASSING_ERRORS.has(error.code)) {
       this.#phase = 'backing_off';
       this.#retryTimer = setTimeout(() => this.restart(), reconnectMs(this.#failures++));
+      if (error.limit && this.#failures === 1) this.#host.report(error);
       this.settle();
       return;
     }

@@ -20,37 +20,22 @@ export interface Call {
 export const failure = (status: number, error: string, headers = {}) =>
   Response.json({ error, message: error }, { status, headers });
 
-/** Stands in for `fetch`, with the server's rules for keys, `seq`, arrays and windows. */
-export class FakeHome {
-  readonly calls: Call[] = [];
+/** The server's rules for keys, `seq`, arrays and windows. */
+export class HomeRules {
   readonly #logs = new Map<string, Draft[]>();
   /** The name of the clock of the server that is reached. */
   clock = 'one';
   clockAheadMs = 0;
-  /** A request for the time is then answered at once, and is not among the calls. */
-  tellsTimeAside = true;
-  /** Replace it to fail a request, before or after `store`. */
-  answer: (call: Call) => Response | Promise<Response> = (call) => this.store(call);
-
-  constructor(t: TestContext) {
-    t.mock.method(globalThis, 'fetch', async (url: string, init: RequestInit) => {
-      const body = new TextDecoder().decode(init.body as Uint8Array);
-      const signal = init.signal as AbortSignal;
-      const headers = init.headers as Record<string, string>;
-      const { authorization: token, 'lantern-window': window } = headers;
-      const call = { url, atMs: Date.now(), token, window, body, signal, drafts: JSON.parse(body) };
-      if (window === '0-0' && this.tellsTimeAside) return this.store(call);
-      this.calls.push(call);
-      return this.answer(call);
-    });
-  }
 
   stored(topic: string): unknown[] {
     return (this.#logs.get(topic) ?? []).map(({ data }) => data);
   }
 
   /** `veto` refuses a topic's events with the code that it returns. */
-  store({ drafts, window }: Call, veto?: (topic: string) => string | undefined): Response {
+  store(
+    { drafts, window }: Pick<Call, 'drafts' | 'window'>,
+    veto?: (topic: string) => string | undefined,
+  ): Response {
     const clock_ms = Date.now() + this.clockAheadMs;
     const { clock } = this;
     const times = new RegExp(`(?:^|,)${clock}:(\\d+)-(\\d+)(?:,|$)`).exec(`${window}`);
@@ -77,5 +62,28 @@ export class FakeHome {
     }
     const body = drafts.map((draft) => results.get(draft) as object);
     return Response.json(body, { status: body.some((result) => 'error' in result) ? 424 : 200 });
+  }
+}
+
+/** Stands in for `fetch`. */
+export class FakeHome extends HomeRules {
+  readonly calls: Call[] = [];
+  /** A request for the time is then answered at once, and is not among the calls. */
+  tellsTimeAside = true;
+  /** Replace it to fail a request, before or after `store`. */
+  answer: (call: Call) => Response | Promise<Response> = (call) => this.store(call);
+
+  constructor(t: TestContext) {
+    super();
+    t.mock.method(globalThis, 'fetch', async (url: string, init: RequestInit) => {
+      const body = new TextDecoder().decode(init.body as Uint8Array);
+      const signal = init.signal as AbortSignal;
+      const headers = init.headers as Record<string, string>;
+      const { authorization: token, 'lantern-window': window } = headers;
+      const call = { url, atMs: Date.now(), token, window, body, signal, drafts: JSON.parse(body) };
+      if (window === '0-0' && this.tellsTimeAside) return this.store(call);
+      this.calls.push(call);
+      return this.answer(call);
+    });
   }
 }

@@ -1,6 +1,6 @@
 import { backoffMs } from '../backoff.ts';
 import { type Moment, plus } from '../clock.ts';
-import { LanternError } from '../error.ts';
+import { type Details, LanternError, refusalOf } from '../error.ts';
 import type { Position } from '../subscription.ts';
 import type { Encoded } from './body.ts';
 import type { RetryBudget } from './budget.ts';
@@ -11,10 +11,9 @@ export interface Receipt extends Position {
   readonly duplicate: boolean;
 }
 
-export interface Failure {
+export interface Failure extends Details {
   readonly error: string;
   readonly message: string;
-  readonly head?: number;
   /** The name and time of the replica's clock, if the request came outside its window. */
   readonly clock?: string;
   readonly clock_ms?: number;
@@ -78,6 +77,8 @@ const BUDGET_WAIT_MS = 250;
 export const TIMEOUT: Failure = { error: 'timeout', message: 'its turn did not come in time' };
 /** These may come from too much load, which a retry adds to. */
 const STRAIN_ERRORS = new Set(['overloaded', 'outcome_unknown']);
+/** These fail all of a request's events. Another address may have other keys, or be elsewhere. */
+export const ADDRESS_ERRORS = new Set(['unauthorized', 'wrong_region']);
 /** These say nothing against the event, so it is tried again, on another replica. */
 export const PASSING_ERRORS = new Set([
   'outcome_unknown',
@@ -171,7 +172,7 @@ export class Backlog {
       const suspects = whole ? total : unsettled.length;
       queue.failures = 0;
       queue.maxEvents = failure ? Math.ceil(suspects / 2) : BATCH_MAX_EVENTS;
-      if (failure && (suspects === 1 || failure.error === 'unauthorized')) {
+      if (failure && (suspects === 1 || ADDRESS_ERRORS.has(failure.error))) {
         this.#giveUp(queue, failure, now);
       } else this.#release([queue]);
     }
@@ -198,9 +199,10 @@ export class Backlog {
   }
 
   /** The events behind a failed one fail too, or they would be stored after a hole. */
-  fail({ queue, failure: { error, message, head } }: GivenUp): void {
+  fail({ queue, failure }: GivenUp): void {
+    const { error, message, head } = failure;
     const text = `${queue.topic}: ${message}`;
-    const refusal = new LanternError(error, text, head);
+    const refusal = refusalOf(queue.topic, failure);
     const doubt = `it may or may not be stored; ${text}`;
     const unknown = new LanternError('outcome_unknown', doubt, undefined, refusal);
     const aborted = new LanternError('aborted', `an earlier event failed with ${error}; ${text}`);

@@ -1,4 +1,4 @@
-import { Addresses } from '../addresses.ts';
+import { Addresses, type Homes } from '../addresses.ts';
 import { bind } from '../bind.ts';
 import { now, plus, steadyMs } from '../clock.ts';
 import { LanternError } from '../error.ts';
@@ -13,6 +13,8 @@ import { hasRequestScopes, Turns } from './turns.ts';
 export interface PublisherOptions {
   /** Replicas or their load balancers, in any region. All count as equal. */
   addresses: readonly string[];
+  /** These homes' events go only to these addresses. */
+  homes?: Homes;
   /** Leave it out if the cluster runs with `auth: none`. */
   token?: Token;
   /** How long an event is retried: 60 s by default, 4 minutes at most, and below `retention`. */
@@ -59,6 +61,7 @@ export class Publisher {
 
   constructor({
     addresses,
+    homes,
     token,
     timeoutMs = 60_000,
     maxPendingBytes = 32 << 20,
@@ -66,7 +69,9 @@ export class Publisher {
     if (!(timeoutMs > 0 && timeoutMs <= LONGEST_TIMEOUT_MS)) {
       throw new RangeError(`timeoutMs must be from 1 to ${LONGEST_TIMEOUT_MS}: keys expire`);
     }
-    const sender = new Sender(Addresses.of(addresses, 'http', '/v1/publish'), token);
+    const usual = Addresses.of(addresses, 'http', '/v1/publish');
+    const listed = Addresses.byHome(homes, 'http', '/v1/publish');
+    const sender = new Sender((home) => (listed.get(home) ?? usual).copy(), token);
     this.#outlet = hasRequestScopes()
       ? new Turns(() => new Dispatcher(sender.withOwnTokens()))
       : new Dispatcher(sender);

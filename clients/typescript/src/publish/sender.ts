@@ -3,6 +3,7 @@ import { now, steadyMs } from '../clock.ts';
 import type { LanternError } from '../error.ts';
 import { type Token, Tokens } from '../tokens.ts';
 import {
+  ADDRESS_ERRORS,
   arrivesWithinMs,
   type Failure,
   PASSING_ERRORS,
@@ -32,19 +33,19 @@ const PROXY_ERRORS: Record<number, string> = { 413: 'too_large', 429: 'overloade
 
 /** Makes one attempt at a request, and puts whatever happens in the replica's own terms. */
 export class Sender {
-  readonly #addresses: Addresses;
+  readonly #addressesOf: (home: string) => Addresses;
   readonly #token: Token | undefined;
   readonly #tokens: Tokens;
   readonly #windows: ArrivalWindows;
   readonly #routes: Map<string, Route>;
 
   constructor(
-    addresses: Addresses,
+    addressesOf: (home: string) => Addresses,
     token: Token | undefined,
     windows = new ArrivalWindows(),
     routes = new Map<string, Route>(),
   ) {
-    this.#addresses = addresses;
+    this.#addressesOf = addressesOf;
     this.#token = token;
     this.#tokens = new Tokens(token);
     this.#windows = windows;
@@ -53,13 +54,13 @@ export class Sender {
 
   /** Shares all that this one knows of the replicas, but waits for no token that it is fetching. */
   withOwnTokens(): Sender {
-    return new Sender(this.#addresses, this.#token, this.#windows, this.#routes);
+    return new Sender(this.#addressesOf, this.#token, this.#windows, this.#routes);
   }
 
   /** Each home has its own, so that one that is down drives no other off a good replica. */
   routeTo(home: string): Route {
     if (this.#routes.size > MAX_HOMES) this.#routes.clear();
-    const route = this.#routes.get(home) ?? new Route(this.#addresses.copy(), new HeldSeal(home));
+    const route = this.#routes.get(home) ?? new Route(this.#addressesOf(home), new HeldSeal(home));
     this.#routes.set(home, route);
     return route;
   }
@@ -82,8 +83,6 @@ export class Sender {
       route.pause(reply.results, reply.retryAfterMs, steadyMs());
     }
     const results = 'error' in reply.results ? [reply.results] : reply.results;
-    // One replica's keys may be missing or old, so later events try another's.
-    const movesOn = ({ error }: Failure) => PASSING_ERRORS.has(error) || error === 'unauthorized';
     if (results.some((result) => 'error' in result && movesOn(result))) {
       route.addresses.failed(url);
     }
@@ -179,6 +178,10 @@ export class Sender {
     }
   }
 }
+
+/** Each process counts a token's limit for itself, so moving on would multiply the limit. */
+const movesOn = ({ error, limit }: Failure) =>
+  limit !== 'token' && (PASSING_ERRORS.has(error) || ADDRESS_ERRORS.has(error));
 
 function noteDoubts(events: readonly Pending[], { results }: Reply, landsByMs: number): void {
   events.forEach((event, index) => {
