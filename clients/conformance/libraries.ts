@@ -1,16 +1,33 @@
+import { LAUNCHER, ROOT } from '../test/cluster.ts';
+import { javaCommand, output } from '../test/programs.ts';
+
 export interface Library {
   name: string;
   /** The command that starts its adapter, from the repository's root. */
   command(): Promise<string[]>;
   /** It makes tokens, so its adapter takes `sign`. */
-  signs: boolean;
+  signs?: true;
+  /** Its subscriber is another entry's, so the scripted cases do not try that again. */
+  onlyPublishes?: true;
 }
+
+const PYTHON = ['scripts/python', 'clients/conformance/adapters/python.py'];
 
 const ALL: Library[] = [
   {
     name: 'typescript',
     command: async () => ['node', '--import', 'tsx', 'clients/conformance/adapters/typescript.ts'],
-    signs: false,
+  },
+  { name: 'python', command: async () => PYTHON, signs: true },
+  { name: 'python-blocking', command: async () => [...PYTHON, 'blocking'], onlyPublishes: true },
+  {
+    name: 'java',
+    async command() {
+      await output(ROOT, LAUNCHER, ['--version']); // It builds the library.
+      const java = javaCommand('jackson-databind', 'jackson-annotations');
+      return [...java, '-XX:TieredStopAtLevel=1', 'clients/conformance/adapters/JavaAdapter.java'];
+    },
+    signs: true,
   },
 ];
 

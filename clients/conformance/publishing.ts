@@ -2,7 +2,7 @@
 // machine cannot fail a case.
 
 import { deepEqual, equal, notEqual, ok } from 'node:assert/strict';
-import { until } from '../test/cluster.ts';
+import { signToken, until } from '../test/cluster.ts';
 import { failure } from '../typescript/test/fake-home.ts';
 import { range } from '../typescript/test/fakes.ts';
 import { type Client, outcomes } from './adapter.ts';
@@ -232,6 +232,19 @@ export const PUBLISHING: Cases = {
     const [first, second] = firstTwo(server);
     ok(second.atMs - first.atMs >= 990);
     equal(second.address, first.address);
+  },
+
+  async "a request holds at most a second's worth of its token's limits"({ server, open }) {
+    server.afterPostSteps = (post) =>
+      post.drafts.length > 7 ? overTokenLimit() : server.home.store(post);
+    const play = async (topic: string, limits: object) => {
+      const client = open({ token: signToken('secret', 3_600, { lantern: { limits } }) });
+      server.postSteps.push(onceQueued(client));
+      const publishes = range(50).map(() => client.publish(topic, `"${'x'.repeat(998)}"`));
+      deepEqual(await outcomes(publishes), range(50));
+    };
+    await play('lisbon/events', { events_per_s: 7 });
+    await play('lisbon/bytes', { bytes_per_s: 7_000 });
   },
 
   async "an event that a token's limit keeps out says so"({ server, open }) {

@@ -9,18 +9,17 @@ export async function output(cwd: string, command: string, args: string[]): Prom
   return (await promisify(execFile)(command, args, { cwd, timeout: 300_000 })).stdout.trim();
 }
 
-/** Runs a Java source file against the publisher that the launcher built, and what it depends on. */
-export function java(...args: string[]): Promise<string> {
+/** Starts Java with the library that the launcher built, what it depends on, and any more jars. */
+export function javaCommand(...more: string[]): [string, ...string[]] {
   const lib = join(ROOT, 'server/target/app/lib');
-  const jars = readdirSync(lib).filter((name) =>
-    /^(lantern-client|jackson-core|jspecify)-/.test(name),
-  );
+  const wanted = ['lantern-client', 'jackson-core', 'jspecify', ...more];
+  const jars = readdirSync(lib).filter((jar) => wanted.some((name) => jar.startsWith(`${name}-`)));
   const script = 'source scripts/jdk.sh && use_jdk && exec "$JAVA_HOME/bin/java" -cp "$@"';
-  return output(ROOT, 'bash', [
-    '-c',
-    script,
-    'bash',
-    jars.map((name) => join(lib, name)).join(':'),
-    ...args,
-  ]);
+  return ['bash', '-c', script, 'bash', jars.map((name) => join(lib, name)).join(':')];
+}
+
+/** Runs a Java source file against that library. */
+export function java(...args: string[]): Promise<string> {
+  const [command, ...options] = javaCommand();
+  return output(ROOT, command, [...options, ...args]);
 }

@@ -7,6 +7,9 @@ export type Token = string | (() => string | Promise<string>);
 
 type Fetch = () => string | null | Promise<string | null>;
 
+export type Limits = { events_per_s?: number; bytes_per_s?: number };
+type Claims = { sub?: string; exp: number; iat: number; lantern?: { limits?: Limits } };
+
 const FETCH_TIMEOUT_MS = 10_000;
 const SHORTEST_USE_MS = 1_000;
 const UNKNOWN_LIFE_MS = 60_000;
@@ -116,7 +119,16 @@ export function subOf(token: string): string | undefined {
   }
 }
 
-function claimsOf(token: string): { sub?: string; exp: number; iat: number } {
+/** None also for text that is no JWT. */
+export function limitsOf(token: string): Limits {
+  try {
+    return claimsOf(token).lantern?.limits ?? {};
+  } catch {
+    return {};
+  }
+}
+
+function claimsOf(token: string): Claims {
   const payload = token.split('.')[1];
   if (!payload) throw new TypeError('it did not return a JWT');
   return JSON.parse(fromUtf8(atob(payload.replaceAll('-', '+').replaceAll('_', '/'))));

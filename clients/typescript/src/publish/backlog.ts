@@ -120,9 +120,9 @@ export class Backlog {
   }
 
   /** The next request, which is empty if no topic is ready. Its topics stay out until released. */
-  take(now: Moment, maxBytes: number): Batch {
+  take(now: Moment, maxBytes: number, mostEvents = 0): Batch {
     const batch = [];
-    let maxEvents = BATCH_MAX_EVENTS;
+    let maxEvents = mostEvents >= 1 ? mostEvents : BATCH_MAX_EVENTS;
     let count = 0;
     let bytes = 0;
     for (const queue of this.#ready) {

@@ -51,7 +51,9 @@ export class Dispatcher {
     queueMicrotask(() => {
       home.scheduled = false;
       while (!this.#stopped && home.requests < REQUESTS_PER_HOME) {
-        const batch = home.backlog.take(now(), home.route.windowBytes);
+        const { windowBytes, limits } = home.route;
+        const maxBytes = Math.min(windowBytes, limits.bytes_per_s || windowBytes);
+        const batch = home.backlog.take(now(), maxBytes, limits.events_per_s);
         if (batch.length === 0) break;
         void this.#send(home, batch);
       }

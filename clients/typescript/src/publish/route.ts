@@ -1,4 +1,5 @@
 import type { Addresses } from '../addresses.ts';
+import type { Limits } from '../tokens.ts';
 import { BATCH_MAX_BYTES, type Failure, type Reply } from './backlog.ts';
 import { RetryBudget } from './budget.ts';
 import type { HeldSeal } from './seal.ts';
@@ -19,6 +20,8 @@ const LONGEST_PAUSE_MS = 60_000;
 export class Route {
   readonly budget = new RetryBudget();
   windowBytes = BATCH_MAX_BYTES;
+  /** The last token's. A replica never takes more than a second's worth at once. */
+  limits: Limits = {};
   #pause: { refusal: Failure; untilMs: number } | undefined;
 
   constructor(

@@ -1,7 +1,7 @@
 import type { Addresses } from '../addresses.ts';
 import { now, steadyMs } from '../clock.ts';
 import type { LanternError } from '../error.ts';
-import { type Token, Tokens } from '../tokens.ts';
+import { limitsOf, type Token, Tokens } from '../tokens.ts';
 import {
   ADDRESS_ERRORS,
   arrivesWithinMs,
@@ -94,6 +94,7 @@ export class Sender {
     const headers: Record<string, string> = { 'content-type': 'application/json' };
     try {
       const token = await this.#tokens.get();
+      route.limits = token ? limitsOf(token) : {};
       if (token) headers.authorization = `Bearer ${token}`;
     } catch (error) {
       return { results: { error: 'no_token', message: (error as LanternError).message } };

@@ -1,8 +1,10 @@
 package lantern.client;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Why an attempt was not acknowledged, in the replica's own terms.
@@ -10,7 +12,12 @@ import java.util.Set;
  * @param clock the replica's, if the request came outside its window
  */
 record Failure(
-    String code, String message, OptionalLong head, Optional<ArrivalWindows.Reading> clock)
+    String code,
+    String message,
+    OptionalLong head,
+    Optional<ArrivalWindows.Reading> clock,
+    List<String> regions,
+    @Nullable String limit)
     implements Result {
   static final String OUTCOME_UNKNOWN = "outcome_unknown";
   private static final Set<String> PASSING =
@@ -27,7 +34,21 @@ record Failure(
   }
 
   Failure(String code, String message, OptionalLong head) {
-    this(code, message, head, Optional.empty());
+    this(code, message, head, Optional.empty(), List.of(), null);
+  }
+
+  Failure saying(String text) {
+    return new Failure(code, text, head, clock, regions, limit);
+  }
+
+  /** It fails all of a request's events. Another address may have other keys, or be elsewhere. */
+  boolean concernsAddress() {
+    return is("unauthorized") || is("wrong_region");
+  }
+
+  /** Each process counts a token's limit for itself, so moving on would multiply the limit. */
+  boolean movesOn() {
+    return !"token".equals(limit) && (passing() || concernsAddress());
   }
 
   boolean is(String code) {

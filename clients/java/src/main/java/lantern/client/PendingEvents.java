@@ -84,11 +84,11 @@ final class PendingEvents {
   }
 
   /** The next request, which is empty if no topic is ready. Its topics stay out until released. */
-  Batch take(Moment now, int maxBytes) {
+  Batch take(Moment now, RequestLimit limit) {
     var runs = new ArrayList<Run>();
     var events = new ArrayList<Pending>();
-    int maxEvents = BATCH_MAX_EVENTS;
-    int roomBytes = maxBytes;
+    int maxEvents = limit.events();
+    int roomBytes = limit.bytes();
     while (!ready.isEmpty()) {
       var queue = ready.getFirst();
       if (expire(queue, now, 0)) {
@@ -163,7 +163,7 @@ final class PendingEvents {
     queue.retryingAfter = null;
     queue.failures = 0;
     queue.maxEvents = refusal == null ? BATCH_MAX_EVENTS : Math.ceilDiv(suspects.size(), 2);
-    if (refusal != null && (suspects.size() == 1 || refusal.is("unauthorized"))) {
+    if (refusal != null && (suspects.size() == 1 || refusal.concernsAddress())) {
       giveUp(queue, refusal, now);
     } else {
       release(queue);
@@ -180,12 +180,13 @@ final class PendingEvents {
     }
     return overloaded
         ? reply.retryAfterMillis().orElse(OVERLOADED_WAIT_MILLIS)
-            + backoffMillis(failures, 500, 4_000)
-        : reply.retryAfterMillis().orElse(0) + backoffMillis(failures, 50, 2_000);
+            + backoffMillis(random, failures, 500, 4_000)
+        : reply.retryAfterMillis().orElse(0) + backoffMillis(random, failures, 50, 2_000);
   }
 
   /** A wait between nothing and a ceiling that doubles. */
-  private long backoffMillis(int failures, long firstMillis, long longestMillis) {
+  static long backoffMillis(
+      RandomGenerator random, int failures, long firstMillis, long longestMillis) {
     return random.nextLong(Math.min(longestMillis, firstMillis << Math.min(failures, 16)));
   }
 
@@ -242,7 +243,7 @@ final class PendingEvents {
     queues.remove(queue.topic);
     var first = queue.waiting.removeFirst();
     boolean certain = !first.inDoubt || first.isRuledOutBy(failure);
-    settled.accept(first, certain ? new Failure(failure.code(), cause, failure.head()) : unknown);
+    settled.accept(first, certain ? failure.saying(cause) : unknown);
     queue.waiting.forEach(event -> settled.accept(event, event.inDoubt ? unknown : aborted));
   }
 }

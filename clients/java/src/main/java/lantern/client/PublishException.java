@@ -5,21 +5,14 @@ import java.util.OptionalLong;
 /**
  * An event was not acknowledged. Unless {@link #mayBeStored}, it is not stored and never will be.
  */
-public final class PublishException extends RuntimeException {
+public final class PublishException extends LanternException {
   private static final long serialVersionUID = 1;
 
-  private final String code;
   private final long head;
 
   PublishException(Failure failure) {
-    super(failure.code() + ": " + failure.message());
-    this.code = failure.code();
+    super(failure);
     this.head = failure.head().orElse(-1);
-  }
-
-  /** One of the server's error codes, or one of the publisher's own. */
-  public String code() {
-    return code;
   }
 
   /** With {@code wrong_seq}, or {@code forbidden} by the topic's owner: the topic's last number. */
@@ -28,6 +21,6 @@ public final class PublishException extends RuntimeException {
   }
 
   public boolean mayBeStored() {
-    return code.equals(Failure.OUTCOME_UNKNOWN);
+    return code().equals(Failure.OUTCOME_UNKNOWN);
   }
 }

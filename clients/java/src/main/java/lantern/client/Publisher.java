@@ -1,7 +1,6 @@
 package lantern.client;
 
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -52,18 +51,18 @@ public final class Publisher implements AutoCloseable {
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
   private Publisher(Builder builder) {
-    var http = builder.http != null ? builder.http : Builder.defaultHttp();
+    var http = builder.http != null ? builder.http : Endpoints.defaultHttp();
     this.ownHttp = builder.http == null ? http : null;
     var token = builder.token == null ? null : new TokenSource(builder.token, builder.patience);
     this.patience = builder.patience;
-    this.sender = new Sender(http, builder.replicas, token);
+    this.sender = new Sender(http, builder.endpoints, token);
     this.timeoutMillis = builder.timeout.toMillis();
     this.maxPendingBytes = builder.maxPendingBytes;
   }
 
   /** Replicas or their load balancers, in any region. All count as equal. */
   public static Builder to(String... addresses) {
-    return new Builder(List.of(addresses));
+    return new Builder(Endpoints.of(addresses));
   }
 
   /** As {@link #publish(Event)}, with {@code json} the text of one JSON value. */
@@ -123,7 +122,7 @@ public final class Publisher implements AutoCloseable {
     if (pending.json.length > PendingEvents.BATCH_MAX_BYTES) {
       throw refusal("too_large", topic + ": data is over 256 KiB");
     }
-    var homeName = topic.substring(0, Math.max(0, topic.indexOf('/')));
+    var homeName = Endpoints.homeOf(topic);
     synchronized (lock) {
       if (closed) throw refusal("closed", "this publisher has been closed");
       if (pendingBytes + pending.costBytes() > maxPendingBytes) {
@@ -205,7 +204,7 @@ public final class Publisher implements AutoCloseable {
           step(
               () -> {
                 starting = false;
-                var taken = backlog.take(Moment.now(), route.windowBytes());
+                var taken = backlog.take(Moment.now(), route.requestLimit());
                 if (taken.events().isEmpty()) requests--;
                 return taken;
               });
@@ -276,18 +275,23 @@ public final class Publisher implements AutoCloseable {
     /** Keys last 5 minutes, and the last attempt needs time to arrive. */
     private static final Duration LONGEST_TIMEOUT = Duration.ofMinutes(4);
 
-    private final List<URI> replicas;
+    private Endpoints endpoints;
     private @Nullable Supplier<String> token;
     private @Nullable HttpClient http;
     private Duration timeout = Duration.ofSeconds(60);
     private long maxPendingBytes = 32 << 20;
 
     /** With the application's code: a call of the token supplier, or the last callbacks. */
-    Duration patience = Duration.ofSeconds(10);
+    Duration patience = TokenSource.USUAL_PATIENCE;
 
-    private Builder(List<String> addresses) {
-      if (addresses.isEmpty()) throw new IllegalArgumentException("list at least one replica");
-      this.replicas = addresses.stream().map(Builder::publishUri).toList();
+    private Builder(Endpoints endpoints) {
+      this.endpoints = endpoints;
+    }
+
+    /** This home's events go only to these addresses. */
+    public Builder home(String home, String... addresses) {
+      endpoints = endpoints.withHome(home, addresses);
+      return this;
     }
 
     /**
@@ -322,21 +326,6 @@ public final class Publisher implements AutoCloseable {
 
     public Publisher build() {
       return new Publisher(this);
-    }
-
-    private static HttpClient defaultHttp() {
-      return HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(3))
-          .build();
-    }
-
-    private static URI publishUri(String address) {
-      var uri = URI.create(address.replaceFirst("/*$", "/v1/publish"));
-      if (!address.matches("https?://[^?#]+") || uri.getHost() == null) {
-        throw new IllegalArgumentException(address + " is not an address like https://example.com");
-      }
-      return uri;
     }
   }
 }

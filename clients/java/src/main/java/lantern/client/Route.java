@@ -1,5 +1,7 @@
 package lantern.client;
 
+import java.net.URI;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,23 +31,27 @@ final class Route {
 
   final HeldSeal seal;
 
-  private final int replicas;
+  final List<URI> replicas;
+
+  /** What the last token allowed. */
+  volatile RequestLimit tokenLimit = RequestLimit.USUAL;
+
   private @Nullable Pause pause;
   private int replica;
   private int windowBytes = PendingEvents.BATCH_MAX_BYTES;
 
-  Route(String home, int replicas) {
+  Route(String home, List<URI> replicas) {
     this.seal = new HeldSeal(home);
     this.replicas = replicas;
-    this.replica = ThreadLocalRandom.current().nextInt(replicas);
+    this.replica = ThreadLocalRandom.current().nextInt(replicas.size());
   }
 
   synchronized int replica() {
     return replica;
   }
 
-  synchronized int windowBytes() {
-    return windowBytes;
+  synchronized RequestLimit requestLimit() {
+    return tokenLimit.within(Integer.MAX_VALUE, windowBytes);
   }
 
   /** An overloaded home's Retry-After holds for later events too, or giving up would defeat it. */
@@ -66,7 +72,7 @@ final class Route {
 
   /** Moves on, unless an earlier failure of the same replica already has. */
   synchronized void failed(int tried) {
-    if (tried == replica) replica = (replica + 1) % replicas;
+    if (tried == replica) replica = (replica + 1) % replicas.size();
   }
 
   synchronized void timedOut(int bytes) {

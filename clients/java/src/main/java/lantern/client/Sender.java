@@ -37,35 +37,33 @@ final class Sender {
   private static final int SURVEY_REPEATS = 3;
 
   private final HttpClient http;
-  private final List<URI> replicas;
+  private final Endpoints endpoints;
   private final @Nullable TokenSource token;
   private final ArrivalWindows windows = new ArrivalWindows();
   private final Map<String, Route> routes = new HashMap<>();
 
-  Sender(HttpClient http, List<URI> replicas, @Nullable TokenSource token) {
+  Sender(HttpClient http, Endpoints endpoints, @Nullable TokenSource token) {
     this.http = http;
-    this.replicas = replicas;
+    this.endpoints = endpoints;
     this.token = token;
   }
 
   /** Each home has its own, so that one that is down drives no other off a good replica. */
   synchronized Route routeTo(String home) {
     if (routes.size() > MAX_HOMES) routes.clear();
-    return routes.computeIfAbsent(home, name -> new Route(name, replicas.size()));
+    return routes.computeIfAbsent(home, name -> new Route(name, endpoints.serving(name)));
   }
 
   Reply send(Route route, List<Pending> events) throws InterruptedException {
     var standing = route.standingRefusal(Moment.now().steadyMillis());
     if (standing.isPresent()) return standing.get();
     int index = route.replica();
-    var reply = postInTime(route, replicas.get(index), events);
+    var reply = postInTime(route, route.replicas.get(index).resolve("publish"), events);
     if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.is("overloaded")) {
       retryAfter.ifPresent(millis -> route.pause(refusal, millis, Moment.now().steadyMillis()));
     }
     for (int i = 0; i < events.size(); i++) {
-      // One replica's keys may be missing or old, so later events try another's.
-      if (reply.result(i) instanceof Failure failure
-          && (failure.passing() || failure.is("unauthorized"))) {
+      if (reply.result(i) instanceof Failure failure && failure.movesOn()) {
         route.failed(index);
         break;
       }
@@ -115,7 +113,7 @@ final class Sender {
     var body = new CountedBody(Wire.request(events));
     var request = postOf(replica, body);
     try {
-      if (token != null) token.authorize(request);
+      if (token != null) route.tokenLimit = RequestLimit.ofToken(token.authorize(request));
     } catch (IOException e) {
       return new Reply.Whole("no_token", String.valueOf(e.getMessage()));
     }
@@ -174,10 +172,10 @@ final class Sender {
 
   List<String> homes() throws IOException, InterruptedException {
     var route = routeTo("");
-    for (int left = replicas.size() - 1; ; left--) {
+    for (int left = route.replicas.size() - 1; ; left--) {
       int index = route.replica();
       try {
-        return homesOf(replicas.get(index).resolve("homes"), route.timeoutMillis(0));
+        return homesOf(route.replicas.get(index).resolve("homes"), route.timeoutMillis(0));
       } catch (IOException e) {
         route.failed(index);
         if (left == 0) throw e;

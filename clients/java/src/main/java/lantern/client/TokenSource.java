@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 
 /** Calls the application's supplier on a thread of its own, since it may hang or throw anything. */
 final class TokenSource {
+  static final Duration USUAL_PATIENCE = Duration.ofSeconds(10);
+
   /** A call that ignores its interrupt keeps its thread, so their number needs a limit. */
   private static final int MAX_CALLS = 1_000;
 
@@ -24,19 +26,29 @@ final class TokenSource {
     this.patience = patience;
   }
 
-  void authorize(HttpRequest.Builder request) throws IOException, InterruptedException {
+  /** Returns the token that it gave the request. */
+  String authorize(HttpRequest.Builder request) throws IOException, InterruptedException {
+    var token = get();
+    try {
+      request.header("Authorization", "Bearer " + token);
+    } catch (IllegalArgumentException e) {
+      throw new IOException("the token supplier gave text that is no JWT"); // Its cause holds it.
+    }
+    return token;
+  }
+
+  String get() throws IOException, InterruptedException {
     if (!calls.tryAcquire()) throw new IOException("too many calls of the token supplier hang");
-    var call =
-        new FutureTask<>(() -> request.header("Authorization", "Bearer " + supplier.get().strip()));
+    var call = new FutureTask<>(() -> supplier.get().strip());
     Thread.startVirtualThread(
         () -> {
           call.run();
           calls.release();
         });
     try {
-      call.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+      return call.get(patience.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
-      // The exception's text is left out, since that of a bad header would hold the token.
+      // The exception's text is left out, since it may hold a token.
       var cause = e.getCause() == null ? e : e.getCause();
       throw new IOException("the token supplier failed with " + cause.getClass().getName());
     } catch (TimeoutException e) {

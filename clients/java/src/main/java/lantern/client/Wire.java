@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The JSON of {@code POST /v1/publish}, both ways. */
 final class Wire {
   /** Data's field names and number lengths are the application's business, so none is refused. */
-  private static final JsonFactory JSON =
+  static final JsonFactory JSON =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
@@ -113,10 +113,17 @@ final class Wire {
       for (var name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         parser.nextToken();
         if (!name.equals("homes")) parser.skipChildren();
-        else while (parser.nextToken() == JsonToken.VALUE_STRING) homes.add(parser.getText());
+        else homes.addAll(strings(parser));
       }
     }
     return homes;
+  }
+
+  /** The array of strings that starts at the parser's current token. */
+  static List<String> strings(JsonParser parser) throws IOException {
+    var strings = new ArrayList<String>();
+    while (parser.nextToken() == JsonToken.VALUE_STRING) strings.add(parser.getText());
+    return strings;
   }
 
   private static Result result(JsonParser parser) throws IOException {
@@ -129,6 +136,8 @@ final class Wire {
     String clock = "";
     long clockMillis = -1;
     boolean duplicate = false;
+    List<String> regions = List.of();
+    String limit = null;
     for (var name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
       switch (name) {
@@ -141,20 +150,22 @@ final class Wire {
         case "clock" -> clock = parser.getText();
         case "clock_ms" -> clockMillis = parser.getLongValue();
         case "duplicate" -> duplicate = parser.getBooleanValue();
+        case "regions" -> regions = strings(parser);
+        case "limit" -> limit = parser.getText();
         default -> parser.skipChildren();
       }
     }
-    if (clockMillis >= 0 && clock.matches("\\w{1,20}") && !error.isEmpty()) {
-      var reading = new ArrivalWindows.Reading(clock, clockMillis);
-      return new Failure(error, message, head, Optional.of(reading));
+    if (!error.isEmpty()) {
+      var reading = Optional.of(new ArrivalWindows.Reading(clock, clockMillis));
+      if (clockMillis < 0 || !clock.matches("\\w{1,20}")) reading = Optional.empty();
+      return new Failure(error, message, head, reading, regions, limit);
     }
-    if (!error.isEmpty()) return new Failure(error, message, head);
     if (seq > 0) return new Receipt(topic, seq, cursor, duplicate);
     throw new JsonParseException(parser, "neither a receipt nor an error");
   }
 
   /** Text such as {@code 1,"topic":"x"} must not be able to reach outside its own event. */
-  private static void requireOneValue(String json) {
+  static void requireOneValue(String json) {
     try (var parser = JSON.createParser(json)) {
       if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
         throw new JsonParseException(parser, "expected exactly one value");

@@ -134,7 +134,8 @@ class PendingEventsTest {
         .settle(take(0), new Reply.Whole("outcome_unknown", ""), at(0))
         .queues()
         .forEach(backlog::release);
-    assertEquals(List.of(), backlog.take(new Moment(0, 600_000), 1_000).events());
+    assertEquals(
+        List.of(), backlog.take(new Moment(0, 600_000), new RequestLimit(1_000, 1_000)).events());
     assertEquals(List.of("outcome_unknown"), describe(List.of(event)));
     assertTrue(backlog.isEmpty());
   }
@@ -142,20 +143,22 @@ class PendingEventsTest {
   @Test
   void aStepOfTheWallClockFailsNoFreshEvent() {
     var event = add("a/x", 10);
-    assertEquals(List.of(event), backlog.take(new Moment(0, 600_000), 1_000).events());
+    assertEquals(
+        List.of(event),
+        backlog.take(new Moment(0, 600_000), new RequestLimit(1_000, 1_000)).events());
   }
 
   @Test
   void aSlowLinkGetsSmallerRequestsAndThenMoreTime() {
-    var route = new Route("a", 1);
+    var route = new Route("a", Endpoints.of("http://127.0.0.1").usual());
     for (int i = 0; i < 300; i++) add("a/x", 1_000);
     route.timedOut(300_000);
-    assertEquals(37, backlog.take(at(0), route.windowBytes()).events().size());
+    assertEquals(37, backlog.take(at(0), route.requestLimit()).events().size());
     add("a/large", 250_000);
-    assertEquals(1, backlog.take(at(0), route.windowBytes()).events().size());
+    assertEquals(1, backlog.take(at(0), route.requestLimit()).events().size());
     assertEquals(53, route.timeoutMillis(250_000) / 1_000);
     route.answered(37_000, 10);
-    assertEquals(PendingEvents.BATCH_MAX_BYTES, route.windowBytes());
+    assertEquals(PendingEvents.BATCH_MAX_BYTES, route.requestLimit().bytes());
   }
 
   @Test
@@ -175,7 +178,7 @@ class PendingEventsTest {
       var own = new PendingEvents(new RetryBudget(), random, (event, result) -> {});
       own.add("a/x", new Pending(new byte[10], null, false, at(DEADLINE)));
       for (int attempt = 0; attempt < 5; attempt++) {
-        var hold = own.settle(own.take(at(0), 1_000), reply, at(0));
+        var hold = own.settle(own.take(at(0), new RequestLimit(1_000, 1_000)), reply, at(0));
         if (attempt % 4 == 0) waits.get(attempt / 4).add(hold.waitMillis());
         own.resume(hold, at(0));
       }
@@ -290,7 +293,7 @@ class PendingEventsTest {
   }
 
   private PendingEvents.Batch take(long nowMillis) {
-    return backlog.take(at(nowMillis), PendingEvents.BATCH_MAX_BYTES);
+    return backlog.take(at(nowMillis), RequestLimit.USUAL);
   }
 
   private static Moment at(long millis) {

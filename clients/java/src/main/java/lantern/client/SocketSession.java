@@ -1,0 +1,166 @@
+package lantern.client;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The life of one socket: it asks for its thread's topics, and hands each its frames. */
+final class SocketSession implements AutoCloseable {
+  static final int HEARTBEAT_SECONDS = 2;
+  private static final long TICK_MILLIS = 100;
+  private static final long SHORTEST_TOKEN_USE_MILLIS = 1_000;
+
+  /** A large frame is given the time that it needs at 32 kbit/s. */
+  private static final long SLOWEST_BYTES_PER_MILLI = 4;
+
+  /** {@code unauthorized} concerns the connection, which mends it with a new token. */
+  private static final Set<String> PASSING = Set.of("overloaded", "not_ready", "unauthorized");
+
+  private final TextSocket socket;
+  private final TopicSubscriber.Settings settings;
+  private final Map<String, String> seals;
+  private final Map<String, TopicReader> asked = new HashMap<>();
+
+  /** Unanswered unsubscribes. Until then, a topic's frames belong to its earlier stream. */
+  private final Map<String, Integer> leaving = new HashMap<>();
+
+  private final Set<String> homes = new HashSet<>();
+  private @Nullable Thread renewal;
+  private boolean isAccepted;
+
+  /** Counted only while it waits for a frame, so a slow listener is not silence. */
+  private long silenceMillis;
+
+  SocketSession(TextSocket socket, TopicSubscriber.Settings settings, Map<String, String> seals) {
+    this.socket = socket;
+    this.settings = settings;
+    this.seals = seals;
+  }
+
+  void greet(@Nullable String token) {
+    if (token != null) socket.send(Map.of("type", "auth", "token", token));
+    var shown = String.join(",", seals.values());
+    socket.send(Map.of("type", "heartbeat", "seconds", HEARTBEAT_SECONDS, "seal", shown));
+  }
+
+  boolean isAccepted() {
+    return isAccepted;
+  }
+
+  /** Leaves the topics that have ended, and asks for those that are due. */
+  void reconcile(List<TopicReader> readers, long nowMillis) {
+    for (var reader : List.copyOf(asked.values())) {
+      if (!reader.hasEnded()) continue;
+      asked.remove(reader.topic());
+      leaving.merge(reader.topic(), 1, Integer::sum);
+      socket.send(Map.of("type", "unsubscribe", "topic", reader.topic()));
+    }
+    for (var reader : readers) {
+      if (reader.askAtMillis <= nowMillis && asked.putIfAbsent(reader.topic(), reader) == null) {
+        socket.send(reader.ask());
+      }
+    }
+  }
+
+  /** Handles frames for one tick, or until it is woken. Returns how long it has been silent. */
+  long serve() throws IOException, InterruptedException {
+    long untilMillis = System.nanoTime() / 1_000_000 + TICK_MILLIS;
+    do {
+      var text = socket.next(TICK_MILLIS);
+      if (text == null) silenceMillis += TICK_MILLIS;
+      if (text == null || text.isEmpty()) break;
+      silenceMillis = 0;
+      receive(new ServerFrame(text));
+    } while (System.nanoTime() / 1_000_000 < untilMillis);
+    return silenceMillis;
+  }
+
+  /** Tells the application that the homes which this socket served are out of reach. */
+  void reportLoss() {
+    for (var home : homes) settings.report(new HomeLag(home, "cut_off", OptionalLong.empty()));
+  }
+
+  void wake() {
+    socket.wake();
+  }
+
+  @Override
+  public void close() {
+    socket.close();
+    if (renewal != null) renewal.interrupt();
+  }
+
+  private void receive(ServerFrame frame) {
+    switch (frame.text("type")) {
+      case "event", "subscribed", "reset", "watching", "value", "no_value" -> {
+        var reader = readerOf(frame);
+        if (reader != null) reader.receive(frame);
+      }
+      case "error" -> refused(frame);
+      case "ping" ->
+          silenceMillis = -frame.optionalNumber("next_bytes").orElse(0) / SLOWEST_BYTES_PER_MILLI;
+      case "unsubscribed" ->
+          leaving.computeIfPresent(
+              frame.text("topic"), (topic, left) -> left > 1 ? left - 1 : null);
+      case "authed" -> {
+        isAccepted = true;
+        frame.optionalNumber("expires_in_ms").ifPresent(this::renewWithin);
+      }
+      case "seal" -> seals.put(frame.text("home"), frame.text("seal"));
+      case "status" -> {
+        var home = frame.text("home");
+        homes.add(home);
+        settings.report(new HomeLag(home, frame.text("state"), frame.optionalNumber("lag_ms")));
+      }
+      default -> {} // Later versions may add types.
+    }
+  }
+
+  private @Nullable TopicReader readerOf(ServerFrame frame) {
+    var topic = frame.text("topic");
+    return leaving.containsKey(topic) ? null : asked.get(topic);
+  }
+
+  private void refused(ServerFrame frame) {
+    var error = frame.error();
+    if (!frame.has("topic")) settings.report(error);
+    var reader = frame.has("topic") ? readerOf(frame) : null;
+    if (reader == null) return;
+    asked.remove(reader.topic());
+    if (!PASSING.contains(error.code())) reader.fail(error);
+    else if (error.limit().isPresent() && reader.failures == 0) settings.report(error);
+    reader.askAtMillis =
+        Moment.now().steadyMillis() + SocketThread.backoffMillis(reader.failures++);
+  }
+
+  /**
+   * On a thread of its own, so that neither a slow supplier nor a slow listener delays the other.
+   */
+  private void renewWithin(long lifeMillis) {
+    var tokens = settings.tokens();
+    if (tokens == null || settings.isTokenFixed()) return;
+    if (renewal != null) renewal.interrupt();
+    long useMillis = (long) (lifeMillis * ThreadLocalRandom.current().nextDouble(0.5, 2 / 3.0));
+    renewal = Thread.startVirtualThread(() -> renew(tokens, useMillis));
+  }
+
+  private void renew(TokenSource tokens, long afterMillis) {
+    for (int failures = 0; ; afterMillis = SocketThread.backoffMillis(failures++)) {
+      try {
+        Thread.sleep(Math.max(SHORTEST_TOKEN_USE_MILLIS, afterMillis));
+        socket.send(Map.of("type", "auth", "token", tokens.get()));
+        return;
+      } catch (IOException e) {
+        settings.report(new SubscribeException("no_token", String.valueOf(e.getMessage())));
+      } catch (InterruptedException e) {
+        return; // The socket has ended.
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+import asyncio
+import os
+import threading
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
+from typing import Self, Unpack
+from weakref import WeakSet
+
+from ._dispatcher import Dispatcher
+from ._drafts import RESET, Draft, PublishOptions
+from ._publisher_base import PublisherBase
+from ._values import Receipt
+
+_THREAD_NAME = "lantern-publisher"
+
+
+class Publisher(PublisherBase):
+    """Publishes in batches, in each topic's order, and retries without storing anything twice.
+
+    Share one between threads. It sends from a thread of its own, and a forked child starts another.
+    """
+
+    _lock = threading.Lock()
+    """Orders each publisher's start, its events and its end."""
+    _started: "WeakSet[Publisher]" = WeakSet()
+
+    def publish(self, topic: str, data: object, **options: Unpack[PublishOptions]) -> Receipt:
+        """Returns once the event is durable.
+
+        After a `LanternError` the event is not stored, unless the code is `outcome_unknown`.
+        """
+        _require_may_block()
+        return self.submit(topic, data, **options).result()
+
+    def submit(
+        self, topic: str, data: object, **options: Unpack[PublishOptions]
+    ) -> Future[Receipt]:
+        """As `publish`, without waiting. An event that cannot even be queued raises at once.
+
+        The future cannot be cancelled. Its callbacks run on the sending thread, and must not block.
+        """
+        future = Future[Receipt]()
+        future.set_running_or_notify_cancel()
+        draft = Draft(topic, data, options, self._settings.timeout, future)
+        with self._lock:
+            self._require_open()
+            (self._dispatcher or self._start()).add(draft)
+        return future
+
+    def reset(self, topic: str, **options: Unpack[PublishOptions]) -> Receipt:
+        """Tells a topic's viewers to reload. It takes the next number, or any higher `seq`."""
+        return self.publish(topic, RESET, **options)
+
+    def flush(self) -> None:
+        """Returns when no event is pending: each has been acknowledged or has failed."""
+        self._wait_for(Dispatcher.flush)
+
+    def close(self) -> None:
+        """Refuses new events, waits for the pending ones, and ends its thread."""
+        self._is_closed = True
+        self._wait_for(Dispatcher.aclose)
+        with self._lock:
+            if dispatcher := self._dispatcher:
+                self._dispatcher = None
+                dispatcher.loop.call_soon_threadsafe(dispatcher.loop.stop)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _start(self) -> Dispatcher:
+        self._dispatcher = Dispatcher(self._settings, asyncio.new_event_loop())
+        self._started.add(self)
+        threading.Thread(None, _run, _THREAD_NAME, [self._dispatcher.loop], daemon=True).start()
+        return self._dispatcher
+
+    def _wait_for(self, step: Callable[[Dispatcher], Coroutine[None, None, None]]) -> None:
+        _require_may_block()
+        with self._lock:
+            if not self._dispatcher:
+                return
+            done = asyncio.run_coroutine_threadsafe(step(self._dispatcher), self._dispatcher.loop)
+        done.result()
+
+    @classmethod
+    def _start_afresh_after_fork(cls) -> None:
+        """The parent's threads are gone, and its pending events are its own to send."""
+        cls._lock = threading.Lock()
+        for publisher in cls._started:
+            _inherited.append(publisher._dispatcher)
+            publisher._dispatcher = None
+
+
+_inherited: list[Dispatcher | None] = []
+"""A child shares these loops' sockets and selectors with its parent, so it must never free them."""
+
+if hasattr(os, "register_at_fork"):  # Windows has no fork.
+    os.register_at_fork(after_in_child=Publisher._start_afresh_after_fork)
+
+
+def _run(loop: asyncio.AbstractEventLoop) -> None:
+    loop.run_forever()
+    # Other threads may still be waiting in `flush` or `close`.
+    loop.run_until_complete(loop.shutdown_asyncgens())
+    for task in asyncio.all_tasks(loop):
+        loop.run_until_complete(task)
+    loop.close()
+
+
+def _require_may_block() -> None:
+    if threading.current_thread().name == _THREAD_NAME:
+        raise RuntimeError("a future's callback must not wait for a publisher; use submit()")
