@@ -95,7 +95,7 @@ async function startReplica(cores: number) {
     LAUNCHER,
     ['serve', '--config', config, '--replica', 'lisbon-1', '--data', data],
     {
-      stdio: 'ignore',
+      stdio: ['ignore', 'pipe', 'pipe'],
       env: {
         ...process.env,
         CACHE_DIRECTORY: folder,
@@ -104,12 +104,17 @@ async function startReplica(cores: number) {
       },
     },
   );
-  await until('the replica is ready', () => answers(`http://127.0.0.1:${admin}/readyz`));
-  return { server, client };
+  let log = '';
+  for (const stream of [server.stdout, server.stderr]) {
+    stream.on('data', (text) => {
+      log += text;
+    });
+  }
+  return { server, client, admin, lastWords: () => log.slice(-2000) };
 }
 
 async function survives(bytesOf: (n: number) => string, cores = 1): Promise<void> {
-  const { server, client } = await startReplica(cores);
+  const { server, client, admin, lastWords } = await startReplica(cores);
   const sockets: Socket[] = [];
   const publishes = (topic: string, data: string) => () => {
     assert.equal(server.exitCode, null, 'the replica has exited');
@@ -129,6 +134,7 @@ async function survives(bytesOf: (n: number) => string, cores = 1): Promise<void
       sockets.push(socket.on('connect', opened).on('error', opened).pause());
     });
   try {
+    await until('the replica is ready', () => answers(`http://127.0.0.1:${admin}/readyz`));
     await until('a board has an event', publishes('lisbon/crowd/a', filler()));
     // Opened first, so that their bytes come as nearly together as they can.
     while (sockets.length < SOCKETS) await Promise.all(Array.from({ length: 64 }, open));
@@ -138,6 +144,8 @@ async function survives(bytesOf: (n: number) => string, cores = 1): Promise<void
     for (let i = 0; i < 20; i++) {
       await until('a quiet user is served', publishes('lisbon/quiet/a', 'hello'));
     }
+  } catch (cause) {
+    throw new Error(`${cause}\nThe replica's log ends:\n${lastWords()}`, { cause });
   } finally {
     for (const socket of sockets) if (!socket.destroyed) socket.resetAndDestroy();
     await end(server, 'SIGKILL');
