@@ -3,20 +3,25 @@
 
 import { equal } from 'node:assert/strict';
 import { once } from 'node:events';
-import { fileURLToPath } from 'node:url';
 import { Lantern, type LanternEvent, Publisher } from 'lantern-client';
 import WebSocket from 'ws';
-import { Cluster } from '../test/cluster.ts';
-import { java } from '../test/programs.ts';
+import { Cluster, ROOT } from '../test/cluster.ts';
+import { java, output } from '../test/programs.ts';
 import { Workload } from './workload.ts';
 
 const SHAPES = [
   { bytes: 64, count: 100_000, window: 8_000 },
-  { bytes: 400, count: 100_000, window: 8_000 },
-  { bytes: 65_536, count: 2_000, window: 200 },
+  { bytes: 400, count: 50_000, window: 8_000 },
+  { bytes: 65_536, count: 1_000, window: 200 },
 ];
 /** The first round warms up, and is not reported. */
 const ROUNDS = 4;
+
+const OTHER_LANGUAGES = {
+  java: (args: string[]) => java('clients/bench/JavaBench.java', ...args),
+  python: (args: string[]) =>
+    output(ROOT, 'scripts/python', ['clients/bench/python_bench.py', ...args]),
+};
 
 type Heads = Map<string, number>;
 type Data = { seq: number };
@@ -101,20 +106,18 @@ try {
       const heads = await timed(`${bytes} B, TypeScript publisher`, count, () =>
         publish(workload, count, window),
       );
-      await timed(`${bytes} B, bare socket`, count, () => replayBare(heads, count));
-      await timed(`${bytes} B, client reading json`, count, () =>
+      await timed(`${bytes} B, TypeScript bare socket`, count, () => replayBare(heads, count));
+      await timed(`${bytes} B, TypeScript subscriber`, count, () =>
         replay(heads, count, ({ seq, json }) => equal(json.startsWith(`{"seq":${seq},`), true)),
       );
     }
-    const source = fileURLToPath(new URL('PublishBench.java', import.meta.url));
     const data = JSON.stringify(new Workload('', bytes).data(1));
-    const args = [addresses[0], `lisbon/java-${bytes}`, count, window, ROUNDS, data];
-    for (const line of (await java(source, ...args.map(String))).split('\n')) {
-      record(
-        `${bytes} B, Java publisher`,
-        count,
-        ...(line.split(' ').map(Number) as [number, number]),
-      );
+    for (const [name, run] of Object.entries(OTHER_LANGUAGES)) {
+      const args = [addresses[0], `lisbon/${name}-${bytes}`, count, window, ROUNDS, data];
+      for (const line of (await run(args.map(String))).split('\n')) {
+        const [what, seconds, cpuSeconds] = line.split(',');
+        record(`${bytes} B, ${what}`, count, Number(seconds), Number(cpuSeconds));
+      }
     }
   }
 } finally {
@@ -129,5 +132,5 @@ for (const [name, rounds] of timings) {
     rounds.map(({ cpuMicros }) => cpuMicros),
     1,
   );
-  console.log(`${name.padEnd(30)} ${rate.padEnd(24)} events/s  ${cpu} µs of CPU each`);
+  console.log(`${name.padEnd(36)} ${rate.padEnd(24)} events/s  ${cpu} µs of CPU each`);
 }

@@ -1,4 +1,4 @@
-/** Events of one size, spread unevenly over topics. `PublishBench.java` makes the same. */
+/** Events of one size, spread unevenly over topics. The other languages make the same. */
 export class Workload {
   static readonly TOPICS = 200;
   readonly #items: object[];

@@ -20,6 +20,7 @@ import { output } from '../test/programs.ts';
 import { LIBRARIES } from './libraries.ts';
 
 const SOURCES = ['clients/java', 'clients/python', '.mvn', 'pom.xml'];
+const SECRET = 's'.repeat(32);
 const OTHER_MODULES = ['server', 'outbox', 'lab'].map((module) => `${module}/pom.xml`);
 
 let cluster: Cluster;
@@ -68,11 +69,18 @@ describe('python', only('python'), () => {
     return run;
   }
 
-  test('installs from a wheel, with its types', async () => {
+  test("installs from a wheel, and the guide's examples run and have the right types", async () => {
     const project = newProject();
     await pip(project, 'wheel', join(ROOT, 'clients/python'));
-    await install(project, readdirSync(project)[0] as string);
-    await output(project, PYTHON, ['-E', '-m', 'mypy', '--strict', 'hello.py']);
+    const run = await install(project, readdirSync(project)[0] as string);
+    const guide = (name: string) => run('guides/python.md', name);
+    equal(await guide('publish.py'), '1 [2, 3]');
+    equal(await guide('subscribe.py'), "1 {'order': 1}\n2 {'order': 2}\n3 {'order': 3}");
+    equal(await guide('watch.py'), '59.90');
+    process.env.LANTERN_SECRET = SECRET;
+    await guide('tokens.py');
+    const examples = readdirSync(project).filter((name) => name.endsWith('.py'));
+    await output(project, PYTHON, ['-E', '-m', 'mypy', '--strict', ...examples]);
     equal(existsSync(join(project, 'lantern_client/py.typed')), true);
   });
 
@@ -87,9 +95,9 @@ describe('java', only('java'), () => {
   const run = (project: string, ...words: string[]) =>
     output(project, 'bash', ['-c', WITH_JDK, ROOT, ...words]);
   const example = (project: string, page: string, name: string) =>
-    run(project, 'java', '-cp', 'lib/*', save(project, page, name));
+    run(project, 'java', '-XX:TieredStopAtLevel=1', '-cp', 'lib/*', save(project, page, name));
 
-  test('runs from its jar', async () => {
+  test("runs the README's and the guide's examples from its jar", async () => {
     const [project, lib] = [newProject(), join(ROOT, 'server/target/app/lib')];
     for (const jar of readdirSync(lib).filter((name) =>
       /^(lantern-client|jackson-core)-/.test(name),
@@ -97,6 +105,11 @@ describe('java', only('java'), () => {
       cpSync(join(lib, jar), join(project, 'lib', jar));
     }
     match(await example(project, README, 'Hello.java'), /^1 \{"card":7\}/);
+    const guide = (name: string) => example(project, 'guides/java.md', name);
+    equal(await guide('Publish.java'), '1 2');
+    equal(await guide('Subscribe.java'), '1 {"card":8,"column":"done"}\n2 null');
+    writeFileSync(join(project, 'jwt.key'), SECRET);
+    await guide('Tokens.java');
   });
 
   test('installs from a git URL, for a Maven project', async () => {

@@ -42,7 +42,7 @@ test('curl and both publishers write a topic, and the client reads it back exact
   );
   equal(await run('node', [save('client.md', 'publish.mjs')]), '2 3');
 
-  equal(await java(save('client.md', 'Publish.java')), '4 5');
+  equal(await java(save('guides/java.md', 'Publish.java')), '4 5');
 
   const tail = () => run('node', [save('client.md', 'tail.mjs')]);
   await until('the last event reaches Sydney', async () => (await tail()).endsWith('null'));

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.logging.LogManager;
 import lantern.client.*;
 
 /** Drives the Java library by the protocol in ../README.md. An instance is one command. */
@@ -21,6 +22,7 @@ public record JavaAdapter(JsonNode command) implements TopicListener, ValueListe
   private static final Map<Integer, AutoCloseable> opened = new HashMap<>();
 
   public static void main(String[] args) throws Exception {
+    LogManager.getLogManager().reset(); // Whatever is logged is reported too.
     var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String line; (line = lines.readLine()) != null; ) {
       var adapter = new JavaAdapter(JSON.readTree(line));

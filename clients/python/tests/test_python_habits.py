@@ -1,0 +1,180 @@
+"""What the conformance suite cannot see, since only Python has it."""
+
+import asyncio
+import json
+import os
+import pickle
+import threading
+import time
+from contextlib import asynccontextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import jwt
+import pytest
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from lantern_client import AsyncPublisher, Lantern, LanternError, Publisher, make_token
+from websockets import ConnectionClosed
+from websockets.asyncio.server import serve
+
+SECRET = "s" * 32
+
+
+class Store(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        receipts = []
+        for event in json.loads(self.rfile.read(int(self.headers["content-length"]))):
+            self.server.stored.append(event["data"])
+            seq = len(self.server.stored)
+            receipts.append({"topic": "a/b", "seq": seq, "cursor": f"e-{seq}", "duplicate": False})
+        body = json.dumps(receipts).encode()
+        self.send_response_only(200)
+        self.send_header("content-length", len(body))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+@pytest.fixture
+def home():
+    with ThreadingHTTPServer(("127.0.0.1", 0), Store) as server:
+        server.stored, server.url = [], f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@asynccontextmanager
+async def replica(**options):
+    """Serves `a/N` with N events of 1 kB, and refuses every token. Gives a client and a log."""
+    requests = asyncio.Queue()
+
+    async def answer(socket, request):
+        topic = request.get("topic")
+        if request["type"] == "auth":
+            await socket.close(4401, "the token has expired")
+        elif request["type"] == "unsubscribe":
+            requests.put_nowait(topic)
+            await socket.send(json.dumps({"type": "unsubscribed", "topic": topic}))
+        elif request["type"] == "subscribe":
+            start, head = int(request.get("cursor", "0").removeprefix("e-")), int(topic[2:])
+            place = {"topic": topic, "epoch": "e", "seq": start, "head": head}
+            await socket.send(json.dumps({"type": "subscribed", **place}))
+            for seq in range(start + 1, head + 1):
+                event = {"type": "event", "topic": topic, "seq": seq, "data": "x" * 1000}
+                await socket.send(json.dumps(event))
+
+    async def handle(socket):
+        with suppress(ConnectionClosed):
+            async for text in socket:
+                await answer(socket, json.loads(text))
+
+    async with asyncio.timeout(120), serve(handle, "127.0.0.1", 0) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with Lantern(url, **options) as lantern:
+            yield lantern, requests
+
+
+def in_loop(test):
+    return lambda: asyncio.run(test())
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_forked_child_and_its_parent_both_publish(home):
+    with Publisher(home.url) as publisher:
+        publisher.publish("a/b", "before")
+        if (child := os.fork()) == 0:
+            try:
+                publisher.publish("a/b", "child")
+                publisher.close()
+            finally:
+                os._exit(0)
+        os.waitpid(child, 0)
+        publisher.publish("a/b", "after")
+    assert home.stored == ["before", "child", "after"]
+
+
+def test_closing_waits_for_submitted_events_and_refuses_more(home):
+    with Publisher(home.url) as publisher:
+        futures = [publisher.submit("a/b", n) for n in range(3_000)]
+    assert [future.result(0).seq for future in futures] == list(range(1, 3_001))
+    with pytest.raises(LanternError, match="closed"):
+        publisher.submit("a/b", 0)
+    publisher.close()
+
+
+def test_a_cancelled_publish_leaves_no_hole(home):
+    async def run():
+        async with AsyncPublisher(home.url) as publisher:
+            publisher.submit("a/b", 1).cancel()
+            await publisher.publish("a/b", "\ud83d")
+
+    asyncio.run(run())
+    assert home.stored == [1, "\ud83d"]
+
+
+@pytest.mark.parametrize(
+    ("data", "options"), [(float("nan"), {}), ({1, 2}, {}), (b"{}", {}), (1, {"kye": "k"})]
+)
+def test_a_bad_argument_raises_at_once(home, data, options):
+    with Publisher(home.url) as publisher, pytest.raises((TypeError, ValueError)):
+        publisher.submit("a/b", data, **options)
+    assert home.stored == []
+
+
+@in_loop
+async def test_a_subscription_that_is_not_read_holds_up_no_other():
+    async with replica() as (lantern, left), lantern.subscribe("a/3000", cursor="0") as unread:
+        async with lantern.subscribe("a/1", cursor="0") as other:
+            assert (await anext(other)).seq == 1
+        assert await left.get() == "a/3000"
+        assert [(await anext(unread)).seq for _ in range(3_000)] == list(range(1, 3_001))
+        assert (unread.cursor, unread.caught_up) == ("e-3000", True)
+
+
+@in_loop
+async def test_leaving_the_loop_ends_the_subscription():
+    async with replica() as (lantern, left), lantern.subscribe("a/0"):
+        events = lantern.subscribe("a/5", cursor="0")
+        async for event in events:
+            if event.seq == 2:
+                break
+        assert (await left.get(), events.cursor) == ("a/5", "e-2")
+
+
+@in_loop
+async def test_closing_the_client_ends_its_loops():
+    async with replica() as (lantern, _):
+        async for _ in lantern.subscribe("a/1", cursor="0"):
+            await lantern.aclose()
+        with pytest.raises(LanternError, match="closed"):
+            await anext(lantern.subscribe("a/1"))
+
+
+@in_loop
+async def test_a_fixed_token_that_is_refused_ends_the_loop():
+    async with replica(token=make_token(SECRET)) as (lantern, _):
+        with pytest.raises(LanternError, match="unauthorized: the token has expired"):
+            await anext(lantern.subscribe("a/1"))
+
+
+def test_an_error_can_cross_processes():
+    error = pickle.loads(pickle.dumps(LanternError("wrong_seq", "no", head=4)))
+    assert (error.code, error.head) == ("wrong_seq", 4)
+
+
+@pytest.mark.parametrize("ending", ["", "\n", "\r\n"])
+def test_a_lone_pattern_is_not_taken_apart(ending):
+    token = make_token(SECRET + ending, subscribe="a/*", limits={"topics": 2}, ttl=600)
+    claims = jwt.decode(token, SECRET, ["HS256"])
+    assert claims["lantern"] == {"subscribe": ["a/*"], "limits": {"topics": 2}}
+    assert claims["exp"] - 600 == claims["iat"] <= time.time()
+
+
+def test_a_private_key_signs():
+    key = ec.generate_private_key(ec.SECP256R1())
+    form = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    pem = key.private_bytes(*form, serialization.NoEncryption())
+    token = make_token(pem, sub="u42", algorithm="ES256")
+    assert jwt.decode(token, key.public_key(), ["ES256"])["sub"] == "u42"
