@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -218,9 +219,17 @@ final class LanternOutlet implements PublisherCrew.Outlet {
               replica, crew.startTls(replica), List.of(new HttpClientCodec(), aggregator, this));
     }
 
+    /** Like any pool, this gives no request to a connection whose handshake is unfinished. */
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      setFree();
+      SslHandler tls = context.pipeline().get(SslHandler.class);
+      if (tls == null) setFree();
+      else
+        tls.handshakeFuture()
+            .addListener(
+                done -> {
+                  if (done.isSuccess()) setFree();
+                });
     }
 
     /** Netty may report a connection or a reply after the close, which alone settles a request. */
