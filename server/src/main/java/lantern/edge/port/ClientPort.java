@@ -191,9 +191,10 @@ public final class ClientPort implements AutoCloseable {
     long startNanos = System.nanoTime();
     admission.stop();
     // Subscribers that left before their load balancer had noticed would be sent back here.
-    waitWhile(() -> true, startNanos + Math.min(NOTICE.toNanos(), atMost.toNanos() / 20));
+    long noticeNanos = Math.min(NOTICE.toNanos(), atMost.toNanos() / 4);
+    waitWhile(() -> true, startNanos + noticeNanos);
     Duration unhurried = BETWEEN_CLOSES.multipliedBy(admission.subscribers.get());
-    Duration longest = atMost.multipliedBy(9).dividedBy(10);
+    Duration longest = atMost.multipliedBy(19).dividedBy(20).minusNanos(noticeNanos);
     for (Shard shard : shards) {
       shard.dismissSubscribers(unhurried.compareTo(longest) < 0 ? unhurried : longest);
     }
