@@ -25,7 +25,8 @@ public record Grant(
     boolean isAdmin,
     boolean mayRevoke,
     long expiresAtEpochMillis,
-    TokenId id) {
+    TokenId id,
+    TokenLimits limits) {
   public static final int MAX_INFO_BYTES = 128;
 
   public static final Grant EVERYTHING = everythingUntil(Long.MAX_VALUE);
@@ -43,6 +44,30 @@ public record Grant(
     publish = List.copyOf(publish);
     reset = List.copyOf(reset);
     presence = List.copyOf(presence);
+  }
+
+  /** A grant with no limits. */
+  public Grant(
+      List<String> subscribe,
+      List<String> publish,
+      List<String> reset,
+      List<String> presence,
+      @Nullable String info,
+      boolean isAdmin,
+      boolean mayRevoke,
+      long expiresAtEpochMillis,
+      TokenId id) {
+    this(
+        subscribe,
+        publish,
+        reset,
+        presence,
+        info,
+        isAdmin,
+        mayRevoke,
+        expiresAtEpochMillis,
+        id,
+        TokenLimits.NONE);
   }
 
   /** A grant that may neither join nor revoke. */
@@ -99,7 +124,16 @@ public record Grant(
   /** All that a subscriber has to keep. */
   public Grant toSubscribeOnly() {
     return new Grant(
-        subscribe, List.of(), List.of(), presence, info, false, false, expiresAtEpochMillis, id);
+        subscribe,
+        List.of(),
+        List.of(),
+        presence,
+        info,
+        false,
+        false,
+        expiresAtEpochMillis,
+        id,
+        limits);
   }
 
   /** The most heap that it takes beyond a usual one. Whoever keeps it must count this. */

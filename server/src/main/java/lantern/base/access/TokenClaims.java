@@ -47,6 +47,7 @@ final class TokenClaims {
     if (grant.info() != null) rights.put("info", parsed(grant.info()));
     if (grant.isAdmin()) rights.put("admin", true);
     if (grant.mayRevoke()) rights.put("revoke", true);
+    if (!grant.limits().toClaim().isEmpty()) rights.put("limits", grant.limits().toClaim());
     var claims = new LinkedHashMap<String, Object>();
     claims.put(
         "exp", Math.min(Math.ceilDiv(grant.expiresAtEpochMillis(), 1000), YEAR_10000_SECONDS - 1));
@@ -100,6 +101,9 @@ final class TokenClaims {
     if (info != null && info.getBytes(UTF_8).length > Grant.MAX_INFO_BYTES) {
       return new Refused("the token's lantern.info is over 128 bytes as JSON; shorten it");
     }
+    String user = user(claims.get("sub"), signed);
+    var limits = TokenLimits.ofClaim(rights.get("limits"), user);
+    if (limits.isEmpty()) return new Refused(TokenLimits.RULE);
     var grant =
         new Grant(
             patterns(rights.get("subscribe")),
@@ -110,8 +114,9 @@ final class TokenClaims {
             Boolean.TRUE.equals(rights.get("admin")),
             Boolean.TRUE.equals(rights.get("revoke")),
             millis(expiry),
-            id(claims));
-    return new Accepted(grant, user(claims.get("sub"), signed));
+            id(claims),
+            limits.get());
+    return new Accepted(grant, user);
   }
 
   /** An {@code iat} in milliseconds counts as none. Otherwise no revocation could reach it. */
@@ -143,8 +148,10 @@ final class TokenClaims {
 
   /** Some issuers make {@code sub} a number. */
   private static String user(@Nullable Object subject, byte[] signed) {
-    if (subject == null) return "token " + digest(signed);
-    String name = subject.toString();
+    return subject == null ? "token " + digest(signed) : userNamed(subject.toString());
+  }
+
+  static String userNamed(String name) {
     return name.length() <= MAX_USER_LENGTH ? name : "sub " + digest(name.getBytes(UTF_8));
   }
 

@@ -5,7 +5,12 @@ public sealed interface Verdict {
   /**
    * @param user the token's {@code sub}, or a digest of the token if it has none
    */
-  record Accepted(Grant grant, String user) implements Verdict {}
+  record Accepted(Grant grant, String user) implements Verdict {
+    /** The user of the tokens that have this {@code sub}. A long one is replaced by its digest. */
+    public static String userOf(String sub) {
+      return TokenClaims.userNamed(sub);
+    }
+  }
 
   /**
    * @param cause what is wrong and what to do. It quotes neither the token nor a setting's value,

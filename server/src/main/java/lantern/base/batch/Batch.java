@@ -17,7 +17,8 @@ import lantern.base.topic.TopicEvent;
  * A batch entry, parsed. Numbers are unsigned LEB128.
  *
  * <pre>
- * body       = version:1 [timeMillis] dictionary series*
+ * body       = version:1 [time] dictionary series*
+ * time       = 0 (none) | millis crc32c:4
  * dictionary = 0 (none) | 1 blob (carried here) | 1 + the position of the entry that carried it
  * series     = topicDigest:16 firstSeq count [keepSeconds] blob{count}
  * blob       = (4 * length + 2 * isCompressed + hasKey) [keyDigest:12] bytes:length
@@ -25,12 +26,15 @@ import lantern.base.topic.TopicEvent;
  *
  * A reset is a series of one blob with no bytes. Version 1 had none, and is otherwise the same.
  *
- * <p>Only version 3 has {@code timeMillis} and {@code keepSeconds}, and 0 means none. The time is
- * the leader's wall clock. Keeping applies to the series' last event, which is then uncompressed,
- * so that it can be read even where the dictionary is gone.
+ * <p>Versions 3 and 4 have {@code time}, which is the leader's wall clock. Only version 3 has
+ * {@code keepSeconds}, and 0 means none. Keeping applies to the series' last event, which is then
+ * uncompressed, so that it can be read even where the dictionary is gone.
  */
 public final class Batch {
-  static final byte VERSION = 3;
+  static final byte VERSION = 4;
+
+  /** For a batch with a kept value. It costs each series a byte. */
+  static final byte KEEPING_VERSION = 3;
 
   /** For a batch with nothing that needs a later one. Release 0.5.0 reads it. */
   static final byte PLAIN_VERSION = 2;
@@ -80,7 +84,7 @@ public final class Batch {
     int version = Byte.toUnsignedInt(in.get());
     if (version > VERSION) throw new NewerFormat(entry.position(), "batch version " + version);
     require(version >= 1);
-    if (version > PLAIN_VERSION) number(in);
+    if (version > PLAIN_VERSION) BatchTime.read(in);
     long reference = number(in);
     require(reference <= entry.position());
     boolean carries = reference == CARRIES_DICTIONARY;
@@ -92,7 +96,7 @@ public final class Batch {
       var topic = new TopicDigest(in.getLong(), in.getLong());
       long firstSeq = number(in);
       long count = number(in);
-      long keepSeconds = version > PLAIN_VERSION ? number(in) : 0;
+      long keepSeconds = version == KEEPING_VERSION ? number(in) : 0;
       require(firstSeq > 0 && firstSeq < MAX_SEQ && count > 0 && count <= in.remaining());
       for (long seq = firstSeq, end = firstSeq + count; seq < end; seq += groups.getLast().count) {
         groups.add(takeGroup(in, topic, seq, end - seq));
@@ -230,7 +234,7 @@ public final class Batch {
     return (int) (header >>> FLAG_BITS);
   }
 
-  private static long number(ByteBuffer in) {
+  static long number(ByteBuffer in) {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       require(shift < Long.SIZE - 1);
@@ -240,7 +244,7 @@ public final class Batch {
     }
   }
 
-  private static void require(boolean isWellFormed) {
+  static void require(boolean isWellFormed) {
     if (!isWellFormed) throw new IllegalArgumentException("malformed batch");
   }
 }

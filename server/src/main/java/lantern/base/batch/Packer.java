@@ -12,6 +12,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex.Numbered;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one lane's batch bodies, for its leader. */
@@ -31,7 +32,6 @@ public final class Packer implements AutoCloseable {
 
   private static final int MAX_FRAMING_BYTES = 64;
   private static final byte[] NONE = {};
-  private static final long NO_TIME = 0;
 
   /**
    * Ends another dictionary's reach, also after that has lapsed, since replicas hold it for longer.
@@ -70,6 +70,12 @@ public final class Packer implements AutoCloseable {
    * @param applied the last of those entries
    */
   public byte[] pack(List<Numbered> events, @Nullable Dictionary committed, Entry applied) {
+    return pack(events, committed, applied, TopicEvent.NO_TIME);
+  }
+
+  /** The same, with the time that readers are shown. Release 0.5.0 cannot read such a batch. */
+  public byte[] pack(
+      List<Numbered> events, @Nullable Dictionary committed, Entry applied, long timeMillis) {
     long clockMillis = applied.clockMillis();
     if (committed != null && committed.position() != namedPosition) {
       namedPosition = committed.position();
@@ -85,8 +91,10 @@ public final class Packer implements AutoCloseable {
       maxBytes += MAX_FRAMING_BYTES + event.data().length;
       keepsAny |= event.keepSeconds() > 0;
     }
-    var out = ByteBuffer.allocate(maxBytes).put(keepsAny ? Batch.VERSION : Batch.PLAIN_VERSION);
-    if (keepsAny) Batch.putNumber(out, NO_TIME);
+    byte unkeeping = timeMillis == TopicEvent.NO_TIME ? Batch.PLAIN_VERSION : Batch.VERSION;
+    byte version = keepsAny ? Batch.KEEPING_VERSION : unkeeping;
+    var out = ByteBuffer.allocate(maxBytes).put(version);
+    if (version > Batch.PLAIN_VERSION) BatchTime.put(out, timeMillis);
     if (alive != null && !isSpent) {
       Batch.putNumber(out, alive.position() + 1);
       load(alive.bytes());

@@ -69,6 +69,12 @@ public final class PartUnpacker {
       if (bytes[0] >= read.maxBytes() || events.size() == read.maxEvents()) break;
       firstSeq += part.count();
     }
+    int next = 0;
+    for (var time : page.times()) {
+      for (; next < events.size() && events.get(next).seq() <= time.throughSeq(); next++) {
+        events.set(next, events.get(next).at(time.timeMillis()));
+      }
+    }
     return new Page.Events(events, page.head());
   }
 

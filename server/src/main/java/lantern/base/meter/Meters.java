@@ -28,6 +28,24 @@ public final class Meters {
 
   private final Queue<Supplier<Usage>> limits = new ConcurrentLinkedQueue<>();
 
+  public final UsageLedger usage;
+
+  /** For what support staff are shown of connections: ended ones, and what open ones were told. */
+  public final long connectionRecordBytes;
+
+  /** For a port that serves no real client. */
+  public Meters() {
+    this(1 << 20);
+  }
+
+  /**
+   * @param supportBytes for usage, and for the records of connections
+   */
+  public Meters(long supportBytes) {
+    this.usage = new UsageLedger(supportBytes / 2);
+    this.connectionRecordBytes = supportBytes / 2;
+  }
+
   /** Registers a limit, once, at the start. It is read from another thread. */
   public void watch(Supplier<Usage> limit) {
     limits.add(limit);

@@ -246,6 +246,7 @@ final class SharedReads {
     boolean isVouchedFor = !read.underWay() && nanosBetween(read, reader.read) < VOUCH_NANOS;
     return offset >= 0
         && read.takesKept() == reader.read.takesKept()
+        && (read.wantsTimes() || !reader.read.wantsTimes())
         && offset < events
         && reader.read.after().epoch().equals(read.after().epoch())
         && (reader.read.underWay() || isVouchedFor);

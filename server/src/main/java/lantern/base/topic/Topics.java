@@ -69,6 +69,7 @@ public interface Topics {
    * @param arrivedNanos when the client brought the cursor, if that was before now. It has expired
    *     only if it had then, so no wait or retry ages it.
    * @param takesKept this is for a watcher, who may be given a kept value that has expired
+   * @param wantsTimes its events get their times, which takes a second look at each batch
    */
   record Read(
       Topic topic,
@@ -78,7 +79,8 @@ public interface Topics {
       boolean underWay,
       Asker asker,
       OptionalLong arrivedNanos,
-      boolean takesKept) {
+      boolean takesKept,
+      boolean wantsTimes) {
     public Read(
         Topic topic,
         Cursor after,
@@ -87,7 +89,7 @@ public interface Topics {
         boolean underWay,
         Asker asker,
         OptionalLong arrivedNanos) {
-      this(topic, after, maxEvents, maxBytes, underWay, asker, arrivedNanos, false);
+      this(topic, after, maxEvents, maxBytes, underWay, asker, arrivedNanos, false, false);
     }
 
     public Read(
@@ -100,16 +102,38 @@ public interface Topics {
     }
 
     public Read withLimits(int events, int bytes) {
-      return new Read(topic, after, events, bytes, underWay, asker, arrivedNanos, takesKept);
+      return new Read(
+          topic, after, events, bytes, underWay, asker, arrivedNanos, takesKept, wantsTimes);
     }
 
     public Read arrivedAt(long nanos) {
       return new Read(
-          topic, after, maxEvents, maxBytes, underWay, asker, OptionalLong.of(nanos), takesKept);
+          topic,
+          after,
+          maxEvents,
+          maxBytes,
+          underWay,
+          asker,
+          OptionalLong.of(nanos),
+          takesKept,
+          wantsTimes);
     }
 
     public Read takingKept() {
-      return new Read(topic, after, maxEvents, maxBytes, underWay, asker, arrivedNanos, true);
+      return new Read(
+          topic, after, maxEvents, maxBytes, underWay, asker, arrivedNanos, true, wantsTimes);
+    }
+
+    public Read wantingTimes() {
+      return new Read(
+          topic, after, maxEvents, maxBytes, underWay, asker, arrivedNanos, takesKept, true);
+    }
+
+    /** The same read, from another number of its epoch. */
+    public Read afterSeq(long seq) {
+      var cursor = new Cursor(after.epoch(), seq);
+      return new Read(
+          topic, cursor, maxEvents, maxBytes, underWay, asker, arrivedNanos, takesKept, wantsTimes);
     }
 
     /**
@@ -144,15 +168,25 @@ public interface Topics {
     /**
      * Consecutive events as they are stored, which only a {@link Reader} gives. They include the
      * one after the cursor, and may start before it and go on past the read's limits.
+     *
+     * @param times in order. Empty unless the read wants them
      */
-    record Packed(long firstSeq, List<Part> parts, Cursor head) implements Answer {
+    record Packed(long firstSeq, List<Part> parts, Cursor head, List<StoredAt> times)
+        implements Answer {
+      public Packed(long firstSeq, List<Part> parts, Cursor head) {
+        this(firstSeq, parts, head, List.of());
+      }
+
       @Override
       public long heapBytes() {
-        long bytes = 0;
+        long bytes = 32L * times.size();
         for (Part part : parts) bytes += part.blobs.length + 64;
         return bytes;
       }
     }
+
+    /** The time of the events that follow the last such record's, through this number. */
+    record StoredAt(long throughSeq, long timeMillis) {}
 
     /**
      * Events that share a dictionary. Never modify the arrays.
@@ -178,7 +212,7 @@ public interface Topics {
     default long heapBytes() {
       long bytes = 0;
       if (this instanceof Events(List<TopicEvent> events, _)) {
-        for (TopicEvent event : events) bytes += event.data().length + 48;
+        for (TopicEvent event : events) bytes += event.data().length + (event.hasTime() ? 88 : 48);
       }
       return bytes;
     }

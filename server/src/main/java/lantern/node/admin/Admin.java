@@ -16,6 +16,7 @@ import lantern.base.config.Notation;
 import lantern.base.meter.Meters;
 import lantern.base.topic.Freshness;
 import lantern.edge.port.PortReport;
+import lantern.edge.port.records.SupportDesk;
 import lantern.node.net.NetworkReport;
 import lantern.node.replica.Controls;
 import lantern.slices.consume.UpstreamReport;
@@ -50,6 +51,7 @@ public final class Admin implements AutoCloseable {
       Supplier<List<SliceService.Attached>> gateways,
       Supplier<List<Departures.Departed>> departedGateways,
       Supplier<CompletableFuture<UpstreamReport>> otherColumns,
+      SupportDesk desk,
       Meters meters) {}
 
   private final HttpServer server;

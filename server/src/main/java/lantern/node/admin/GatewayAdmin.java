@@ -18,6 +18,7 @@ import lantern.base.meter.Meters;
 import lantern.base.meter.Usage;
 import lantern.base.topic.Freshness;
 import lantern.edge.port.PortReport;
+import lantern.edge.port.records.SupportDesk;
 import lantern.slices.consume.UpstreamReport;
 import lantern.slices.message.Census;
 
@@ -38,6 +39,7 @@ public final class GatewayAdmin {
       Meters meters,
       Supplier<Optional<String>> notReady,
       Supplier<PortReport> port,
+      SupportDesk desk,
       LongSupplier receivedBytes,
       Supplier<CompletableFuture<UpstreamReport>> upstream) {}
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import lantern.base.access.Grant;
 import lantern.base.access.Mint;
+import lantern.base.access.TokenLimits;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigException;
 import lantern.base.identity.TokenId;
@@ -64,6 +65,21 @@ final class TokenCommand implements Runnable {
   @Option(names = "--jti", paramLabel = "ID", description = "A name to revoke this one token by.")
   private @Nullable String jti;
 
+  @Option(
+      names = "--events-per-s",
+      paramLabel = "N",
+      description = "The most events that its user may publish in a second, on each process.")
+  private long eventsPerSecond = TokenLimits.UNLIMITED;
+
+  @Option(names = "--bytes-per-s", paramLabel = "N", description = "The same for bytes of data.")
+  private long bytesPerSecond = TokenLimits.UNLIMITED;
+
+  @Option(
+      names = "--topics",
+      paramLabel = "N",
+      description = "The most topics that its user may follow at once, on each process.")
+  private long topics = TokenLimits.UNLIMITED;
+
   @Option(names = "--ttl", paramLabel = "TIME", description = "How long it lasts. Default: 1h.")
   private Duration ttl = Duration.ofHours(1);
 
@@ -93,13 +109,18 @@ final class TokenCommand implements Runnable {
     if (json != null && json.getBytes(UTF_8).length > Grant.MAX_INFO_BYTES) {
       throw new ConfigException("--info is over 128 bytes as JSON; shorten it");
     }
+    if (eventsPerSecond < 0 || bytesPerSecond < 0 || topics < 0) {
+      throw new ConfigException("--events-per-s, --bytes-per-s and --topics cannot be negative");
+    }
+    var limits = new TokenLimits("", eventsPerSecond, bytesPerSecond, topics);
     Instant now = Instant.now();
     var names = new LinkedHashMap<String, Object>();
     if (sub != null) names.putAll(Map.of("sub", sub, "iat", now.getEpochSecond()));
     if (jti != null) names.put("jti", jti);
     long expiry = now.plus(ttl).toEpochMilli();
     var grant =
-        new Grant(subscribe, publish, reset, presence, json, admin, revoke, expiry, TokenId.NONE);
+        new Grant(
+            subscribe, publish, reset, presence, json, admin, revoke, expiry, TokenId.NONE, limits);
     System.out.println(mint().token(grant, names));
   }
 

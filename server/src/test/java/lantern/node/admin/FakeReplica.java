@@ -95,6 +95,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 List::of,
                 List::of,
                 () -> CompletableFuture.completedFuture(UpstreamReport.NONE),
+                new IdleDesk(),
                 meters));
   }
 
