@@ -35,7 +35,7 @@ public final class HeapPlan {
     PUBLISHES(100, 125, 64),
     /** Requests that are half read, and replies to publishes that are unread. */
     INPUT(30, 30, UNCAPPED),
-    HISTORY_PAGES(20, 40, 128),
+    HISTORY_PAGES(20, 31, 128),
     /** Large frames that are half sent, in memory or on their way to the spill file. */
     HALF_SENT_FRAMES(20, 50, 48),
     /** Live events that await their subscribers' turns. */
@@ -72,6 +72,8 @@ public final class HeapPlan {
 
     /** The newest revocations, which spare most tokens a lookup. */
     REVOCATIONS(1, 1, 48),
+    /** Each project's usage, the connections that have ended, and what open ones were told. */
+    SUPPORT(8, 8, 48),
     /** The members of the rooms in the lanes that this replica leads. */
     ROOMS(40, 0, UNCAPPED),
     /** The topics that this process watches on replicas. */
@@ -163,7 +165,7 @@ public final class HeapPlan {
       case PUBLISHES -> REQUESTS_BYTES;
       case INPUT -> REQUESTS_BYTES * portThreads();
       case HISTORY_PAGES, HALF_SENT_FRAMES, REPLAY_PAGES -> 2 * MIB;
-      case REVOCATIONS, ROOMS -> MIB / 8;
+      case REVOCATIONS, SUPPORT, ROOMS -> MIB / 8;
       default -> LEAST_BYTES;
     };
   }
