@@ -40,7 +40,7 @@ public final class GatewayServer implements LiveConfig.Subject {
   /** The client port's. */
   private final Topology topology;
 
-  private final Meters meters = new Meters();
+  private final Meters meters = new Meters(HeapPlan.ofThisGateway().bytes(HeapPlan.Budget.SUPPORT));
   private final Security security;
   private final LinkThread<Upstream> links;
   private final FirstSearch search;
@@ -93,6 +93,7 @@ public final class GatewayServer implements LiveConfig.Subject {
                 meters,
                 this::notReady,
                 port::report,
+                port.supportDesk(),
                 links.receivedBytes::sum,
                 () -> links.ask(upstream::report)));
     links.start();

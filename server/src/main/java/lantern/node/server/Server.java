@@ -58,7 +58,7 @@ public final class Server implements LiveConfig.Subject {
   private final Security security;
   private final Optional<OtherColumns> others;
   private final CoreThread core = new CoreThread("core");
-  private final Meters meters = new Meters();
+  private final Meters meters = new Meters(HeapPlan.ofThisReplica().bytes(HeapPlan.Budget.SUPPORT));
 
   /** The client port's. */
   private final Topology topology;
@@ -159,6 +159,7 @@ public final class Server implements LiveConfig.Subject {
                 others
                     .map(OtherColumns::report)
                     .orElse(CompletableFuture.completedFuture(UpstreamReport.NONE)),
+            gateway.supportDesk(),
             meters));
   }
 
