@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import lantern.base.meter.UsageLedger;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
@@ -34,6 +35,9 @@ public final class Delivery {
   private static final int PACKET_BYTES = 1400;
 
   final Counts counts = new Counts();
+
+  UsageCounts usage = new UsageCounts(new UsageLedger(0));
+  Notices notices = new Notices(0);
 
   final TopicFeeds feeds;
   final LatestValues values;
@@ -95,6 +99,12 @@ public final class Delivery {
     this.broadReplays = new Replays(topics, inbox, replayBytes / 4);
     this.nowNanos = nowNanos;
     this.nextTickNanos = nowNanos;
+  }
+
+  /** Has it keep what support staff are shown. Call it before any session opens. */
+  public void keepRecords(UsageLedger ledger, long noticeBytes) {
+    usage = new UsageCounts(ledger);
+    notices = new Notices(noticeBytes);
   }
 
   public Session open(Outlet outlet, long nowNanos) {
@@ -202,6 +212,7 @@ public final class Delivery {
     if (idle || ticks == 0) tails.age(idle, liveWaitNanos, nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
     values.tick(nowNanos);
+    usage.settle();
     postponed.forEach(Subscription::retry);
     postponed.clear();
     ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));

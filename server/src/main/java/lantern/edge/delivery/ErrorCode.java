@@ -19,6 +19,8 @@ public enum ErrorCode {
   REQUESTED(410),
   TOO_LARGE(413),
   OVERLOADED(429),
+  /** Past a limit that its own token sets. It is told {@code overloaded}, with a {@code limit}. */
+  TOKEN_LIMIT(429),
   HOME_UNREACHABLE(503),
   NOT_READY(503),
   OUTCOME_UNKNOWN(504);

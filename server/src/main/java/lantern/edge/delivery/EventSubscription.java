@@ -152,7 +152,7 @@ final class EventSubscription extends Subscription {
   private void send(Frame.Published frame) {
     check(frame.seq() == seq + 1, "a subscriber's events have no gap and no repeat");
     seq++;
-    session.deliver(frame, frame.data());
+    session.deliver(feed, frame, frame.data());
   }
 
   private void accept(Cursor head) {
@@ -164,6 +164,7 @@ final class EventSubscription extends Subscription {
   }
 
   private void reset(Cursor head, Frame.Reason reason) {
+    session.noteLeaving(this);
     inAnyEpoch = null;
     search = null;
     epoch = head.epoch();

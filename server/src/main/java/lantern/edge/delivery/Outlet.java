@@ -39,6 +39,11 @@ public interface Outlet {
   /** False if some bytes had to wait: the session then has no turn until {@link Session#resume}. */
   boolean flush();
 
+  /** Whether its user follows as many topics as its token allows. */
+  default boolean isAtTokensLimit() {
+    return false;
+  }
+
   /** False if there is no room for this client to have another subscription. */
   default boolean tryTakeSubscription(Topic topic) {
     return true;

@@ -165,6 +165,16 @@ public final class Session extends Bag.Member {
     return requests.size();
   }
 
+  /** Where it stands on that topic, or on all. */
+  public SessionReport report(@Nullable Topic only) {
+    var shown = only == null ? subscriptions.all() : subscriptions.on(only);
+    return new SessionReport(
+        flow == Flow.BLOCKED,
+        subscriptions.all().size(),
+        SessionReport.placesOf(shown, delivery.nowNanos()),
+        delivery.notices.of(this));
+  }
+
   /** The outlet has passed on all that it was holding. */
   public void resume() {
     if (flow != Flow.BLOCKED) return;
@@ -180,6 +190,7 @@ public final class Session extends Bag.Member {
     subscriptions.endAll();
     while (hasDue()) takeDue();
     round.remove(this);
+    delivery.notices.forget(this);
     requests.clear();
     outlet = Outlet.CLOSED;
   }
@@ -291,7 +302,8 @@ public final class Session extends Bag.Member {
     return delivery.nowNanos();
   }
 
-  void deliver(Frame frame, byte[] data) {
+  void deliver(TopicFeed feed, Frame frame, byte[] data) {
+    delivery.usage.addDelivered(feed);
     delivery.counts.addDelivery(data.length);
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
@@ -301,6 +313,7 @@ public final class Session extends Bag.Member {
     if (held != null && held.offer(frame)) return;
     releaseHeld();
     if (frame instanceof Frame.Reset reset) delivery.counts.addReset(reset.reason());
+    delivery.notices.see(this, frame, delivery.nowNanos());
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
   }
@@ -329,6 +342,13 @@ public final class Session extends Bag.Member {
     if (!statuses.follow(subscription.feed.home)) return;
     awaitsReview = true;
     if (seals != null) seals.owe(subscription.feed.home.region);
+  }
+
+  /** It is about to end, or to be reset. */
+  void noteLeaving(Subscription subscription) {
+    if (flow == Flow.CLOSED) return;
+    var place = SessionReport.Place.of(subscription, nowNanos());
+    delivery.notices.add(this, new SessionReport.Left(place, nowNanos()));
   }
 
   void closed(Subscription subscription) {

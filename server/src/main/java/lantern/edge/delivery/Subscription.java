@@ -43,6 +43,9 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   Epoch epoch;
   long seq;
 
+  /** Its cursor when it was answered, or last reset. */
+  long fromSeq;
+
   private byte state = IDLE;
   private boolean answered;
 
@@ -233,6 +236,7 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   }
 
   final void answer(Frame frame) {
+    fromSeq = seq;
     session.send(frame);
     if (!answered) session.opened(this);
     answered = true;

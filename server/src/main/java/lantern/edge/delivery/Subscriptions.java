@@ -16,6 +16,9 @@ final class Subscriptions {
   private static final String NO_ROOM =
       "no room for more subscriptions of this user or project; retry later, or on another replica";
 
+  private static final String PAST_TOKENS_LIMIT =
+      "this user follows as many topics here as the token's limits.topics allows; leave one first";
+
   private final Session session;
   private final ClientRequests requests;
   private final Delivery delivery;
@@ -32,6 +35,11 @@ final class Subscriptions {
 
   Collection<Subscription> all() {
     return byTopic.values();
+  }
+
+  /** One or none. */
+  List<Subscription> on(Topic topic) {
+    return byTopic.get(topic) instanceof Subscription one ? List.of(one) : List.of();
   }
 
   /** See {@link Session#permit}. */
@@ -133,6 +141,8 @@ final class Subscriptions {
       refuse(topic, ErrorCode.BAD_REQUEST, advice);
     } else if (byTopic.size() >= Session.MAX_TOPICS) {
       refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
+    } else if (session.outlet().isAtTokensLimit()) {
+      refuse(topic, ErrorCode.TOKEN_LIMIT, PAST_TOKENS_LIMIT);
     } else if (!session.outlet().tryTakeSubscription(topic)) {
       refuse(topic, ErrorCode.OVERLOADED, NO_ROOM);
     } else if (!tryJoin(request, nowNanos)) {
@@ -168,6 +178,7 @@ final class Subscriptions {
         request.start() instanceof Start.Newest(_, WatchPace pace)
             ? new ValueWatch(session, feed, at, request, pace, delivery.values, nowNanos)
             : new EventSubscription(session, feed, at, request, nowNanos);
+    delivery.usage.follow(feed, all(), nowNanos);
     byTopic.put(feed.topic, subscription);
     feed.subscriptions.add(subscription);
     delivery.counts.addSubscriptions(1);
@@ -176,7 +187,9 @@ final class Subscriptions {
   }
 
   private void remove(Subscription subscription) {
+    session.noteLeaving(subscription);
     byTopic.remove(subscription.feed.topic);
+    delivery.usage.unfollow(subscription.feed, all(), delivery.nowNanos());
     delivery.feeds.leave(subscription.feed, subscription);
     delivery.counts.addSubscriptions(-1);
     session.outlet().giveBackSubscription(subscription.feed.topic);

@@ -2,6 +2,7 @@ package lantern.edge.delivery;
 
 import static java.util.Objects.requireNonNull;
 
+import lantern.base.meter.UsageLedger;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
@@ -27,6 +28,10 @@ final class TopicFeed extends Bag.Member {
 
   /** See {@link Outlet#tryTakeFeed}. */
   Runnable giveBack = () -> {};
+
+  // For UsageCounts alone: its project's row, and the deliveries that the row has yet to hear of.
+  UsageLedger.@Nullable Row usage;
+  int uncounted;
 
   private final Tails tails;
   private Epoch epoch;

@@ -129,7 +129,7 @@ final class ValueWatch extends Subscription {
     if (!session.hasRoomFor(data)) return false;
     epoch = feed.epoch();
     seq = at.seq();
-    session.deliver(latest, data);
+    session.deliver(feed, latest, data);
     sentNanos = session.nowNanos();
     isResting = pace != WatchPace.AT_ONCE && values.resting(pace).add(this);
     return true;

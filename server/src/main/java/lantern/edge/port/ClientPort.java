@@ -48,6 +48,7 @@ import lantern.edge.port.limits.Counters;
 import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.publishing.PublishReplies;
 import lantern.edge.port.publishing.Screen;
+import lantern.edge.port.records.SupportDesk;
 import lantern.edge.port.wire.SpillFile;
 import lantern.edge.port.wire.Transport;
 import lantern.edge.revocation.RequestPasses.Ruling;
@@ -242,6 +243,10 @@ public final class ClientPort implements AutoCloseable {
     shard.loop.execute(
         () -> shard.revoked.passes().ruleOnOperator(token, shard.parts.region(), ruling::complete));
     return ruling;
+  }
+
+  public SupportDesk supportDesk() {
+    return new ShardInquiries(shards);
   }
 
   public long viewers() {

@@ -29,6 +29,7 @@ import lantern.edge.port.protocol.FrameJson;
 import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.records.Ending;
 import lantern.edge.port.wire.ClientWire;
 
 /**
@@ -73,7 +74,6 @@ final class EventStream extends Subscriber {
   private static final byte[] ID = "id: ".getBytes(ISO_8859_1);
   private static final byte[] DATA = "data: ".getBytes(ISO_8859_1);
 
-  private final long openedNanos = System.nanoTime();
   private List<Topic> topics = List.of();
   private List<Start> starts = List.of();
 
@@ -212,7 +212,10 @@ final class EventStream extends Subscriber {
       case Frame.Latest latest -> moveTo(latest.topic(), latest.at());
       case Frame.Reset reset -> moveTo(reset.topic(), reset.at());
       // The client cannot ask for one topic again, so it has to come back for all of them.
-      case Frame.Failure _ -> failed = true;
+      case Frame.Failure failure -> {
+        failed = true;
+        noteEnding(Ending.refused(failure.message()));
+      }
       case Frame.Unsubscribed _, Frame.Status _, Frame.Authed _, Frame.Ping _, Frame.NewSeal _ -> {}
     }
     put(json);
@@ -266,6 +269,7 @@ final class EventStream extends Subscriber {
 
   @Override
   void dismiss(ClientAdmission.Reason reason) {
+    noteEnding(Ending.of(reason));
     boolean isDrained = reason == ClientAdmission.Reason.STOPPING && !topics.isEmpty();
     close(isDrained ? Retry.PROMPT : Retry.SLOW);
   }

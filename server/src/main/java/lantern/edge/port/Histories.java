@@ -1,11 +1,13 @@
 package lantern.edge.port;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import lantern.base.access.Grant;
 import lantern.base.fairness.Holdings.Owner;
 import lantern.base.topic.Cursor;
@@ -18,6 +20,7 @@ import lantern.base.topic.Topics.Page;
 import lantern.edge.delivery.Certainty;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.HistorySearch;
 import lantern.edge.delivery.LatestValues;
 import lantern.edge.delivery.Start;
 import lantern.edge.delivery.WatchPace;
@@ -30,6 +33,7 @@ import lantern.edge.port.protocol.JsonWriter;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.protocol.RevokedTokens;
+import lantern.edge.port.protocol.Timestamps;
 import lantern.edge.port.protocol.TopicNames;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +63,26 @@ record Histories(
   }
 
   private record Asked(
-      Topic topic, Start start, int limit, Grant grant, Reader reader, long arrivedNanos) {}
+      Topic topic,
+      Start start,
+      OptionalLong sinceMillis,
+      int limit,
+      Grant grant,
+      Reader reader,
+      long arrivedNanos) {}
 
   private record Call(
-      Asked asked, Topics.Read read, HeldPages.Claim claim, long askedNanos, Exchange exchange) {}
+      Asked asked,
+      Topics.Read read,
+      HeldPages.Claim claim,
+      long askedNanos,
+      Exchange exchange,
+      boolean isTruncated) {
+    Call from(HistorySearch.Found found) {
+      return new Call(
+          asked, read.afterSeq(found.afterSeq()), claim, askedNanos, exchange, found.isTruncated());
+    }
+  }
 
   void read(Query query, boolean isValue, Grant grant, Reader reader, Exchange exchange)
       throws Refusal {
@@ -74,7 +94,17 @@ record Histories(
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
     if (isValue) start = new Start.Newest(start, WatchPace.AT_ONCE);
-    fetch(new Asked(topic, start, limit(query), grant, reader, System.nanoTime()), exchange);
+    var sinceMillis = OptionalLong.empty();
+    var last = query.single("last");
+    var since = query.single("since");
+    if (start instanceof Start.Latest && (last.isPresent() || since.isPresent())) {
+      start = last.map(start::orLast).orElse(new Start.First());
+      if (start instanceof Start.Mistaken(String advice)) throw Refusal.badRequest(advice);
+      sinceMillis = OptionalLong.of(Timestamps.parseSince(since.orElse("0")));
+    }
+    fetch(
+        new Asked(topic, start, sinceMillis, limit(query), grant, reader, System.nanoTime()),
+        exchange);
   }
 
   private void fetch(Asked asked, Exchange exchange) {
@@ -99,26 +129,54 @@ record Histories(
     if (isValue && head.seq() == 0) {
       exchange.answer(value(new Frame.NoValue(topic, head, Frame.Absence.UNUSED)));
     } else if (!isValue && after.equals(head)) {
-      exchange.answer(page(topic, List.of(), after, head, standing));
+      exchange.answer(page(topic, List.of(), after, head, standing, false));
     } else {
       var read =
           isValue
               ? LatestValues.readOf(topic, head, reader.asker())
               : new Topics.Read(topic, after, asked.limit, PAGE_MAX_BYTES, false, reader.asker())
-                  .arrivedAt(asked.arrivedNanos);
+                  .arrivedAt(asked.arrivedNanos)
+                  .wantingTimes();
       var claim =
           new HeldPages.Claim(
               new Owner(reader.user, topic.project()),
               () -> loop.execute(() -> drop(topic, reader, exchange)));
       if (!admission.historyPages.tryHold(claim, BYTES_WHILE_READING)) throw noRoom(topic);
       exchange.whenOver(() -> admission.historyPages.release(claim));
-      ask(new Call(asked, read, claim, System.nanoTime(), exchange));
+      var call = new Call(asked, read, claim, System.nanoTime(), exchange, false);
+      if (asked.sinceMillis.isEmpty()) ask(call);
+      else search(call, head, asked.sinceMillis.getAsLong(), found -> ask(call.from(found)));
     }
+  }
+
+  private void search(
+      Call call, Cursor head, long sinceMillis, Consumer<HistorySearch.Found> then) {
+    Runnable refuse = () -> call.exchange.answer(HttpReply.of(unreadable()));
+    var _ =
+        HistorySearch.find(topics, call.read, head.seq(), sinceMillis, loop)
+            .thenAccept(found -> found.ifPresentOrElse(then, refuse));
+  }
+
+  /** Answers 410, with the oldest cursor that still works. */
+  private void answerGone(Call call, Cursor head, ErrorCode code, String advice) {
+    var read = call.read;
+    var first =
+        new Topics.Read(read.topic(), new Cursor(head.epoch(), 0), 1, 1, false, read.asker());
+    search(
+        new Call(call.asked, first, call.claim, call.askedNanos, call.exchange, false),
+        head,
+        0,
+        found -> {
+          var oldest = new Cursor(head.epoch(), found.afterSeq()).renamedFor(read.topic());
+          var json = HttpReply.error(new JsonWriter().open('{'), code, advice);
+          json.member("oldest", oldest.toString()).close('}');
+          call.exchange.answer(HttpReply.json(code.httpStatus(), json));
+        });
   }
 
   private static int limit(Query query) throws Refusal {
     String text = query.single("limit").orElse(null);
-    if (text == null) return DEFAULT_LIMIT;
+    if (text == null) return query.single("last").isPresent() ? MAX_LIMIT : DEFAULT_LIMIT;
     try {
       long limit = Long.parseLong(text);
       if (limit > 0) return (int) Math.min(limit, MAX_LIMIT);
@@ -144,18 +202,19 @@ record Histories(
   private void answer(Call call, Standing standing, Page page) {
     try {
       switch (page) {
-        case Page.Unavailable _ ->
-            throw new Refusal(ErrorCode.OVERLOADED, "the topic cannot be read just now; retry");
+        case Page.Unavailable _ -> throw unreadable();
         case Page _ when call.asked.start instanceof Start.Newest -> answerValue(call, page);
         case Page.Events(List<TopicEvent> events, Cursor head) ->
             answer(call, standing, events, head);
-        case Page.Expired _ ->
-            throw new Refusal(ErrorCode.EXPIRED, "events after this cursor have expired; reload");
-        case Page.Requested _ ->
-            throw new Refusal(ErrorCode.REQUESTED, "the topic was reset after this cursor; reload");
+        case Page.Expired(Cursor head) ->
+            answerGone(
+                call, head, ErrorCode.EXPIRED, "events after this cursor have expired; reload");
+        case Page.Requested(Cursor head) ->
+            answerGone(
+                call, head, ErrorCode.REQUESTED, "the topic was reset after this cursor; reload");
         case Page.OtherEpoch(Cursor head) -> {
-          if (!Certainty.isAhead(call.read.after(), head)) throw unknownCursor();
-          if (!asksAgain(call, standing)) throw Subscriber.homeNotHeard();
+          if (!Certainty.isAhead(call.read.after(), head)) answerUnknown(call, head);
+          else if (!settlesAhead(call, head, standing)) throw Subscriber.homeNotHeard();
         }
       }
     } catch (Refusal refusal) {
@@ -163,11 +222,10 @@ record Histories(
     }
   }
 
-  private void answer(Call call, Standing standing, List<TopicEvent> events, Cursor head)
-      throws Refusal {
+  private void answer(Call call, Standing standing, List<TopicEvent> events, Cursor head) {
     Cursor after = call.read.after();
-    if (after.seq() > head.seq() && asksAgain(call, standing)) return;
-    call.exchange.answer(page(call.read.topic(), events, after, head, standing));
+    if (after.seq() > head.seq() && settlesAhead(call, head, standing)) return;
+    call.exchange.answer(page(call.read.topic(), events, after, head, standing, call.isTruncated));
   }
 
   private void answerValue(Call call, Page page) throws Refusal {
@@ -181,11 +239,11 @@ record Histories(
   }
 
   /** For a cursor that is ahead of the replica. False if it is not worth waiting for the home. */
-  private boolean asksAgain(Call call, Standing standing) throws Refusal {
+  private boolean settlesAhead(Call call, Cursor head, Standing standing) {
     if (System.nanoTime() - call.askedNanos >= AHEAD_MAX_NANOS) return false;
-    if (Certainty.covers(standing, call.askedNanos)) throw unknownCursor();
-    if (standing.cutOff()) return false;
-    loop.schedule(() -> ask(call), AHEAD_POLL_MILLIS, MILLISECONDS);
+    if (Certainty.covers(standing, call.askedNanos)) answerUnknown(call, head);
+    else if (standing.cutOff()) return false;
+    else loop.schedule(() -> ask(call), AHEAD_POLL_MILLIS, MILLISECONDS);
     return true;
   }
 
@@ -203,14 +261,21 @@ record Histories(
   }
 
   private static HttpReply page(
-      Topic topic, List<TopicEvent> events, Cursor after, Cursor head, Standing standing) {
+      Topic topic,
+      List<TopicEvent> events,
+      Cursor after,
+      Cursor head,
+      Standing standing,
+      boolean isTruncated) {
     var json =
         new JsonWriter(new Page.Events(events, head).heapBytes() + 128)
             .open('{')
             .name("events")
             .open('[');
     for (TopicEvent event : events) {
-      json.open('{').member("seq", event.seq()).rawMember("data", event.data()).close('}');
+      json.open('{').member("seq", event.seq()).rawMember("data", event.data());
+      if (event.hasTime()) json.member("time", Timestamps.format(event.timeMillis()));
+      json.close('}');
     }
     json.close(']')
         .member(
@@ -218,6 +283,7 @@ record Histories(
             new Cursor(after.epoch(), after.seq() + events.size()).renamedFor(topic).toString())
         .member("head", head.seq())
         .member("lag_ms", lagMillis(standing));
+    if (isTruncated) json.rawMember("truncated", "true".getBytes(UTF_8));
     return HttpReply.json(200, json.close('}'));
   }
 
@@ -227,7 +293,11 @@ record Histories(
     return OptionalLong.of(Math.ceilDiv(lagNanos, 1_000_000));
   }
 
-  private static Refusal unknownCursor() {
-    return new Refusal(ErrorCode.UNKNOWN_CURSOR, "the cursor is not from this history; reload");
+  private static Refusal unreadable() {
+    return new Refusal(ErrorCode.OVERLOADED, "the topic cannot be read just now; retry");
+  }
+
+  private void answerUnknown(Call call, Cursor head) {
+    answerGone(call, head, ErrorCode.UNKNOWN_CURSOR, "the cursor is not from this history; reload");
   }
 }

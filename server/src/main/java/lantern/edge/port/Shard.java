@@ -22,6 +22,7 @@ import lantern.edge.port.protocol.RevokedTokens;
 import lantern.edge.port.protocol.TopicNames;
 import lantern.edge.port.publishing.Publishes;
 import lantern.edge.port.publishing.Screen;
+import lantern.edge.port.records.EndedConnections;
 import lantern.edge.port.wire.ClientWire;
 import lantern.edge.port.wire.Newcomer;
 import lantern.edge.port.wire.Polls;
@@ -60,6 +61,7 @@ final class Shard {
   final Publishes publishes;
   final Histories histories;
   final Subscribers subscribers;
+  final EndedConnections ended;
   final HeldInput heldInput;
   final Evictions evictions;
   final ReloadTurns reloadTurns;
@@ -143,6 +145,9 @@ final class Shard {
             limits.replayBytes(),
             this::wake,
             System.nanoTime());
+    long recordBytes = parts.meters().connectionRecordBytes / limits.shards();
+    this.ended = new EndedConnections(recordBytes / 3 * 2);
+    delivery.keepRecords(parts.meters().usage, recordBytes / 3);
     if (parts.access().isOn()) loop.execute(fatal(revocations::start));
     long tickNanos = Delivery.TICK.toNanos();
     loop.scheduleAtFixedRate(fatal(this::tick), tickNanos, tickNanos, NANOSECONDS);

@@ -17,6 +17,8 @@ import lantern.edge.port.limits.ClientHeap;
 import lantern.edge.port.protocol.FrameJson;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.records.ConnectionRecord;
+import lantern.edge.port.records.Ending;
 import lantern.edge.port.wire.ClientWire;
 import lantern.edge.port.wire.Transport;
 import lantern.edge.revocation.Pass;
@@ -35,6 +37,10 @@ abstract class Subscriber extends Client implements Outlet {
   private @Nullable Session session;
 
   private @Nullable Pass pass;
+
+  final long openedNanos = System.nanoTime();
+  private @Nullable String forwardedFor;
+  private @Nullable Ending ending;
 
   Subscriber(Shard shard, ClientWire wire) {
     super(shard, wire);
@@ -56,6 +62,7 @@ abstract class Subscriber extends Client implements Outlet {
   final void takeOver(HttpRequest request) {
     Transport.limitUnsentBytes(wire.channel());
     greet(request);
+    forwardedFor = ConnectionRecord.forwardedFor(request);
     Optional<ClientAdmission.Reason> bar = shard.admission.barToReading();
     if (bar.isPresent()) {
       dismiss(bar.get());
@@ -221,7 +228,28 @@ abstract class Subscriber extends Client implements Outlet {
     return expiresAtEpochMillis;
   }
 
+  /** Says why it is about to end. Only the first reason counts. */
+  final void noteEnding(Ending why) {
+    if (ending == null) ending = why;
+  }
+
+  /** With that topic, or all. Null once its session is over. */
+  final @Nullable ConnectionRecord toRecord(@Nullable Topic only, @Nullable Ending why) {
+    if (session == null) return null;
+    return new ConnectionRecord(
+        user(),
+        wire.channel().remoteAddress(),
+        forwardedFor,
+        this instanceof WebSocket,
+        openedNanos,
+        System.nanoTime(),
+        session.report(only),
+        why);
+  }
+
   void closeSession() {
+    var last = toRecord(null, ending == null ? Ending.DISCONNECTED : ending);
+    if (last != null) shard.ended.add(last);
     if (pass != null) pass.close();
     if (session != null) session.close();
     session = null;

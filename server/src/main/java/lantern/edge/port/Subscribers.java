@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
@@ -37,6 +38,10 @@ final class Subscribers {
 
   void remove(Subscriber subscriber) {
     if (members.remove(subscriber)) admission.subscribers.decrementAndGet();
+  }
+
+  List<Subscriber> all() {
+    return List.copyOf(members);
   }
 
   void noteExpiry(long epochMillis) {

@@ -41,6 +41,7 @@ import lantern.edge.port.protocol.PresenceJson;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.protocol.TimedPings;
+import lantern.edge.port.records.Ending;
 import lantern.edge.port.wire.ClientWire;
 import lantern.edge.presence.RosterWatches;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
       case CloseWebSocketFrame goodbye -> {
         // A page that closes or navigates away says so, and will not return.
         if (goodbye.statusCode() == 1000 || goodbye.statusCode() == 1001) leaveRooms(false);
+        noteEnding(Ending.closedByClient(goodbye.statusCode()));
         close(WebSocketCloseStatus.valueOf(Math.max(1000, goodbye.statusCode())));
       }
       default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
@@ -204,6 +206,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   @Override
   void dismiss(ClientAdmission.Reason reason) {
+    noteEnding(Ending.of(reason));
     close(
         new WebSocketCloseStatus(
             reason == ClientAdmission.Reason.STOPPING ? 1012 : 1013, reason.advice));
@@ -211,6 +214,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   @Override
   void refuse(Refusal refusal) {
+    noteEnding(Ending.refused(refusal.advice()));
     int code = refusal.code() == ErrorCode.UNAUTHORIZED ? 4401 : 1008;
     close(new WebSocketCloseStatus(code, refusal.advice()));
   }
@@ -362,6 +366,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   private void close(WebSocketCloseStatus status) {
     if (closing) return;
     closing = true;
+    noteEnding(new Ending(Ending.Cause.BAD_FRAME, status.reasonText()));
     byte[] reason = status.reasonText().getBytes(UTF_8);
     putHeader(FINAL_CLOSE, 2 + reason.length);
     putBigEndian(status.code(), 2);

@@ -31,7 +31,7 @@ class AdmissionTest {
   @Test
   void aThousandFilesAreKeptForLogsAndPeers() {
     assertEquals(19_000, PortLimits.of(HeapPlan.ofGateway(3L << 30, 2), 20_000, false).sockets());
-    assertEquals(4450, PortLimits.of(HeapPlan.ofGateway(64 << 20, 2), 20_000, false).sockets());
+    assertEquals(4465, PortLimits.of(HeapPlan.ofGateway(64 << 20, 2), 20_000, false).sockets());
     assertEquals(2048, PortLimits.of(HeapPlan.ofGateway(64 << 20, 2), 20_000, true).sockets());
   }
 

@@ -47,6 +47,10 @@ public final class Allowance {
     if (project != null) byProject.giveBack(project, amount);
   }
 
+  public long heldBy(String user) {
+    return byUser.heldBy(user);
+  }
+
   long used() {
     return used.get();
   }

@@ -48,6 +48,7 @@ public final class ClientAdmission {
   /** The heap that WebSockets' large tokens take. */
   public final Allowance grantBytes;
 
+  public final TokenRates tokenRates = new TokenRates();
   public final WindowClock windowClock = new WindowClock();
   public final ClientHeap heap;
   public final Meters meters;

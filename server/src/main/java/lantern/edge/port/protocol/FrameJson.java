@@ -58,7 +58,7 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
               ? new FrameJson(statusOpening(home, state), lagMillis.getAsLong(), NO_DATA)
               : withoutData(status(home, state).member("lag_ms", lagMillis));
       case Frame.Failure(ErrorCode code, String message, var topic, var regions) -> {
-        var json = typed("error").member("error", code).member("message", message);
+        var json = HttpReply.error(typed("error"), code, message);
         json.member("regions", regions);
         yield withoutData(topic == null ? json : json.member("topic", topic));
       }

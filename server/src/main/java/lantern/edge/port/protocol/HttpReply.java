@@ -44,6 +44,9 @@ public record HttpReply(int status, String headers, byte[] body) {
   }
 
   public static JsonWriter error(JsonWriter json, ErrorCode code, String advice) {
+    if (code == ErrorCode.TOKEN_LIMIT) {
+      return error(json, ErrorCode.OVERLOADED, advice).member("limit", "token");
+    }
     return json.member("error", code).member("message", advice);
   }
 

@@ -223,6 +223,7 @@ public final class Publishes {
     // All that the reply needs. The drafts' data must be free to go as each part is answered.
     private List<Topic> topics = List.of();
     private boolean isArray;
+    private @Nullable PublishBill bill;
 
     private int waitingBytes;
 
@@ -266,6 +267,7 @@ public final class Publishes {
         drafts.add(maySkip ? draft.allowedToSkip() : draft);
         named.add(draft.topic());
       }
+      bill = new PublishBill(drafts, grant.limits(), admission);
       topics = named;
       isArray = body.isArray();
       return drafts;
@@ -286,6 +288,7 @@ public final class Publishes {
     @Override
     public void answer(List<Outcome> outcomes) {
       admission.meters.acknowledgement.add(System.nanoTime() - askedAtNanos, outcomes.size());
+      if (bill != null) bill.settle(topics, outcomes);
       send(replies.of(topics, isArray, outcomes));
     }
 
