@@ -184,7 +184,7 @@ public final class IndexBench {
   }
 
   private static long lastSeqOf(Answer answer) {
-    if (answer.page instanceof Topics.Page.Packed(long firstSeq, var parts, _)) {
+    if (answer.page instanceof Topics.Page.Packed(long firstSeq, var parts, _, _)) {
       return firstSeq - 1 + parts.stream().mapToLong(Topics.Page.Part::count).sum();
     }
     long seq = answer.read.after().seq();

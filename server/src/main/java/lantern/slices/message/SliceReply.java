@@ -202,9 +202,11 @@ public sealed interface SliceReply extends SliceMessage {
 
   private static void write(Topics.Answer page, WireWriter out, PartCodec parts) {
     switch (page) {
-      case Page.Packed(long firstSeq, List<Part> list, Cursor head) ->
-          SliceMessage.write(
-              head, out.number(0).number(firstSeq).packed(list, it -> parts.write(it, out)));
+      case Page.Packed(long firstSeq, List<Part> list, Cursor head, var times) -> {
+        SliceMessage.write(
+            head, out.number(0).number(firstSeq).packed(list, it -> parts.write(it, out)));
+        out.packed(times, it -> out.number(it.throughSeq()).number(it.timeMillis()));
+      }
       case Page.Expired(Cursor head) -> SliceMessage.write(head, out.number(1));
       case Page.Requested(Cursor head) -> SliceMessage.write(head, out.number(2));
       case Page.OtherEpoch(Cursor head) -> SliceMessage.write(head, out.number(3));
@@ -216,7 +218,13 @@ public sealed interface SliceReply extends SliceMessage {
   private static Topics.Answer readPage(WireReader in, PartCodec parts) {
     return switch (in.below(5)) {
       case 0 ->
-          new Page.Packed(in.count(), in.packed(() -> parts.read(in)), SliceMessage.readCursor(in));
+          new Page.Packed(
+              in.count(),
+              in.packed(() -> parts.read(in)),
+              SliceMessage.readCursor(in),
+              in.hasMore()
+                  ? in.packed(() -> new Page.StoredAt(in.count(), in.count()))
+                  : List.of());
       case 1 -> new Page.Expired(SliceMessage.readCursor(in));
       case 2 -> new Page.Requested(SliceMessage.readCursor(in));
       case 3 -> new Page.OtherEpoch(SliceMessage.readCursor(in));

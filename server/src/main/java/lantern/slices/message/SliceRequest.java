@@ -84,7 +84,8 @@ public sealed interface SliceRequest extends SliceMessage {
       int connection,
       boolean isUrgent,
       OptionalLong arrivedNanos,
-      boolean takesKept)
+      boolean takesKept,
+      boolean wantsTimes)
       implements DeferredRequest {
     public Read(long id, Topics.Read read, boolean isUrgent) {
       this(
@@ -98,7 +99,8 @@ public sealed interface SliceRequest extends SliceMessage {
           read.asker().connection().hashCode(),
           isUrgent,
           read.arrivedNanos(),
-          read.takesKept());
+          read.takesKept(),
+          read.wantsTimes());
     }
 
     public Optional<Topics.Read> parse() {
@@ -107,7 +109,15 @@ public sealed interface SliceRequest extends SliceMessage {
           .map(
               it ->
                   new Topics.Read(
-                      it, after, maxEvents, maxBytes, underWay, asker, arrivedNanos, takesKept));
+                      it,
+                      after,
+                      maxEvents,
+                      maxBytes,
+                      underWay,
+                      asker,
+                      arrivedNanos,
+                      takesKept,
+                      wantsTimes));
     }
   }
 
@@ -150,7 +160,7 @@ public sealed interface SliceRequest extends SliceMessage {
         out.number(read.maxEvents).number(read.maxBytes).flag(read.underWay);
         out.int32(read.user).int32(read.connection).flag(read.isUrgent);
         read.arrivedNanos.ifPresent(out::int64);
-        if (read.arrivedNanos.isPresent()) out.flag(read.takesKept);
+        if (read.arrivedNanos.isPresent()) out.flag(read.takesKept).flag(read.wantsTimes);
       }
       case Publish(long id, long askedAtNanos, List<Draft> drafts) ->
           out.number(6)
@@ -255,6 +265,7 @@ public sealed interface SliceRequest extends SliceMessage {
         in.int32(),
         in.flag(),
         in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
+        in.hasMore() && in.flag(),
         in.hasMore() && in.flag());
   }
 }

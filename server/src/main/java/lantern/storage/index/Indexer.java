@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lantern.base.batch.Packer;
@@ -26,6 +27,7 @@ import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import lantern.storage.replay.View;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,8 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   /** The append thread's. */
   private @Nullable Packer packer;
+
+  private volatile LongSupplier batchClock = () -> TopicEvent.NO_TIME;
 
   Indexer(LaneFiles laneFiles, Shared shared, Threads threads, Transfers transfers) {
     this.laneFiles = laneFiles;
@@ -322,9 +326,14 @@ final class Indexer implements LaneIndex, AutoCloseable {
   @Override
   public byte[] encode(List<Numbered> events) {
     if (packer == null) packer = new Packer(shared.background, shared.dictionaryReachBytes);
-    byte[] body = packer.pack(events, applier.dictionary(), history.last());
+    byte[] body = packer.pack(events, applier.dictionary(), history.last(), batchClock.getAsLong());
     applier.expect(body, events);
     return body;
+  }
+
+  @Override
+  public void timeBatchesBy(LongSupplier wallMillis) {
+    batchClock = wallMillis;
   }
 
   @Override

@@ -21,7 +21,7 @@ final class ColdCursors {
   void note(Topic topic, Answer answer) {
     if (answer instanceof Page.Events(var events, var head) && !events.isEmpty()) {
       add(topic, events.getLast().seq(), head);
-    } else if (answer instanceof Page.Packed(long firstSeq, var parts, var head)) {
+    } else if (answer instanceof Page.Packed(long firstSeq, var parts, var head, _)) {
       add(topic, firstSeq - 1 + parts.stream().mapToLong(Page.Part::count).sum(), head);
     }
   }

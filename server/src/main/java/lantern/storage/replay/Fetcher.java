@@ -4,11 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import lantern.base.batch.Batch;
+import lantern.base.batch.BatchTime;
 import lantern.base.batch.Dictionary;
 import lantern.base.batch.Unpacker;
 import lantern.base.log.Checksum;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics.Page;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +51,15 @@ final class Fetcher implements AutoCloseable {
       if (page.nextSeq() > posting.group().lastSeq()) continue;
       var dictionary = dictionaryOf(page, posting);
       if (page.isAnswered() || !read(page, step, part.clear())) return;
+      long timeMillis = timeOf(page, step);
+      if (page.isAnswered()) return;
       unpacker.unpack(
           part.flip(),
           posting.group(),
           dictionary,
           page.request.read().topic(),
           page.nextSeq(),
-          page::offer);
+          event -> page.offer(event.at(timeMillis)));
     }
   }
 
@@ -63,6 +67,7 @@ final class Fetcher implements AutoCloseable {
   private void pack(OpenPage page) {
     var steps = page.steps.reversed();
     var parts = new ArrayList<Page.Part>(1);
+    var times = new ArrayList<Page.StoredAt>(0);
     int bytesLeft = page.maxBytes / TIMES_COMPRESSED;
     for (int from = 0, to = 0; to < steps.size() && (to == 0 || bytesLeft > 0); from = to) {
       var first = steps.get(from).posting();
@@ -78,13 +83,32 @@ final class Fetcher implements AutoCloseable {
           && length < bytesLeft
           && steps.get(to).posting().dictionaryPosition() == first.dictionaryPosition());
       var blobs = ByteBuffer.allocate(length);
-      for (int i = from; i < to; i++) if (!read(page, steps.get(i), blobs)) return;
+      for (var step : steps.subList(from, to)) {
+        if (!read(page, step, blobs)) return;
+        if (!page.request.read().wantsTimes()) continue;
+        times.add(new Page.StoredAt(step.posting().group().lastSeq(), timeOf(page, step)));
+        if (page.isAnswered()) return;
+      }
       parts.add(
           new Page.Part(dictionary == null ? null : dictionary.bytes(), count, blobs.array()));
       bytesLeft -= length;
     }
     long firstSeq = steps.getFirst().posting().group().firstSeq();
-    page.answer(new Page.Packed(firstSeq, parts, page.view.head()));
+    page.answer(new Page.Packed(firstSeq, parts, page.view.head(), times));
+  }
+
+  /** None if the read wants none or, with the page answered, if the log cannot give it. */
+  private long timeOf(OpenPage page, OpenPage.Step step) {
+    if (!page.request.read().wantsTimes()) return TopicEvent.NO_TIME;
+    long position = step.posting().position();
+    var opening = ByteBuffer.allocate(BatchTime.OPENING_BYTES);
+    if (mappings.readPart(page.view.runs().log(), step.run(), position, Entry.HEADER_BYTES, opening)
+        && !page.view.runs().isRetired()) {
+      var time = BatchTime.ofOpening(opening.flip());
+      if (time.isPresent()) return time.getAsLong();
+    }
+    if (entryAt(page, step.posting(), position) != null) page.stop(new Page.Unavailable());
+    return TopicEvent.NO_TIME;
   }
 
   /** Appends a posting's bytes. False, with the page answered, if the log cannot give them. */
