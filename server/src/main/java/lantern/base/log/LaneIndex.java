@@ -3,6 +3,7 @@ package lantern.base.log;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lantern.base.meter.Usage;
 import lantern.base.topic.Epoch;
@@ -121,6 +122,9 @@ public interface LaneIndex {
 
   /** A batch's body, for work being prepared. It is smallest with each topic's events together. */
   byte[] encode(List<Numbered> events);
+
+  /** Batches carry this clock's time from now on, except while it gives 0. Any thread reads it. */
+  void timeBatchesBy(LongSupplier wallMillis);
 
   /**
    * Starts copying the heads for a replica that needs entries which were trimmed. Entries may be

@@ -112,7 +112,9 @@ public final class Replica {
     this.topology = topology;
     this.region = topology.regionOf(self);
     this.room = room;
-    this.listed = new ListedLanes(topology, region, column, open);
+    this.listed =
+        new ListedLanes(
+            topology, region, column, open.andThen(new BatchClock(levels, wallMillis)::giveTo));
     this.lanes = listed.all;
     this.levels = levels;
     var homeLanes = listed.home();
