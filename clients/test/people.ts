@@ -8,7 +8,7 @@ import { output } from './programs.ts';
 /** A token that was issued a minute ago, for a cluster that was started with `--auth`. */
 export function tokenOf(cluster: Cluster, lantern: object, claims: object = {}): string {
   const secret = readFileSync(join(cluster.folder, 'dev', 'jwt.key'), 'utf8').replace(/\n$/, '');
-  return signToken(secret, 3600, { iat: Math.floor(Date.now() / 1000), lantern, ...claims });
+  return signToken(secret, 3600, { iat: Math.floor(Date.now() / 1000) - 60, lantern, ...claims });
 }
 
 /** What a script of the docs prints, with that token in its environment. */

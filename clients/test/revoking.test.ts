@@ -212,26 +212,3 @@ test("the guide's examples sign a user out, and the page clears and says why", a
   equal(await run('offboard.sh'), 'lisbon: stored\nsydney: stored');
   equal(sockets.length, opened);
 });
-
-test('a cluster that has lost every disk revives no token', async () => {
-  const eve = tokenOf(cluster, ALL, { sub: 'eve' });
-  await until('it is revoked', async () => (await revoke({ sub: 'eve' })).status === 200);
-  // An `iat` is in whole seconds.
-  await sleep(1000);
-  for (const { id } of cluster.replicas) await cluster.control('kill', id);
-  for (const id of ['lisbon-1', 'sydney-1']) await cluster.control('wipe', id);
-  for (const { id } of cluster.replicas) await cluster.control('start', id);
-  for (const { client, admin } of cluster.replicas) {
-    await until('it is ready', () => answers(`${admin}/readyz`));
-    await until('the token is refused', async () => {
-      const statuses = await readAndWrite(client, eve);
-      match(statuses.join(), /^(401|503),(401|503),(401|503)$/);
-      return !statuses.includes(503);
-    });
-    const newer = tokenOf(cluster, ALL, { sub: 'eve' });
-    await until(
-      'a newer one works',
-      async () => `${await readAndWrite(client, newer)}` === '200,200,200',
-    );
-  }
-});

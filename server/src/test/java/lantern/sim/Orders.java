@@ -52,7 +52,7 @@ public final class Orders {
   }
 
   /** From now on only the command forms a region, and a careless operator keeps repeating it. */
-  void keepGiving() {
+  public void keepGiving() {
     areWaived = false;
     world.time.after(
         MILLISECONDS.toNanos(world.random.nextInt(200, 4000)),

@@ -3,29 +3,27 @@ package lantern.base.topic;
 /**
  * Names one unbroken history of a lane.
  *
- * <p>A dated epoch is a set top bit, 33 bits of the wall clock's second, a mark of 8 bits, and 22
- * random ones. 0.5.0 drew the mark's bits at random too. Those that 0.4.0 and earlier drew are
- * positive, and all random.
+ * <p>A dated epoch is a set top bit, 33 bits of the wall clock's second, and 30 random ones. Those
+ * that 0.4.0 and earlier drew are positive, and all random.
  */
 public record Epoch(long value) {
   public static final Epoch NONE = new Epoch(0);
 
   private static final int RADIX = Character.MAX_RADIX;
-  private static final int BELOW_SECOND_BITS = 30;
-  private static final int BELOW_MARK_BITS = 22;
-  private static final long MARK = 0x60;
-  private static final long LAST_SECOND = Long.MAX_VALUE >> BELOW_SECOND_BITS;
+  private static final int RANDOM_BITS = 30;
+
+  /** The top 8 of those bits. One in 256 of 0.5.0's epochs has the mark by chance. */
+  private static final long MARK_BITS = 0xFFL << 22;
+
+  private static final long MARK = 0x60L << 22;
+  private static final long LAST_SECOND = Long.MAX_VALUE >> RANDOM_BITS;
 
   /**
    * @param random not negative
    */
   public static Epoch dated(long wallMillis, long random) {
     long second = Math.clamp(wallMillis / 1000, 1, LAST_SECOND);
-    return new Epoch(
-        Long.MIN_VALUE
-            | (second << BELOW_SECOND_BITS)
-            | (MARK << BELOW_MARK_BITS)
-            | (random % (1L << BELOW_MARK_BITS)));
+    return new Epoch(Long.MIN_VALUE | (second << RANDOM_BITS) | (random % (1L << RANDOM_BITS)));
   }
 
   /**
@@ -41,12 +39,15 @@ public record Epoch(long value) {
     return 2 * second() > earlier.second() + later.second();
   }
 
-  /**
-   * The second from which its history holds every revocation. It is 0 if an earlier release drew
-   * it, since that history is older than revoking.
-   */
-  public long remembersFromSecond() {
-    return (value >> BELOW_MARK_BITS & 0xFF) == MARK ? second() : 0;
+  /** Whether its history may have lost revocations, so that older tokens are void. */
+  public boolean voidsOlderTokens() {
+    return value < 0 && (value & MARK_BITS) == MARK;
+  }
+
+  /** One of the same date, for which {@link #voidsOlderTokens} gives that answer. */
+  public Epoch voidingOlderTokens(boolean voids) {
+    if (voids == voidsOlderTokens()) return this;
+    return new Epoch((value & ~MARK_BITS) | (voids ? MARK : 0));
   }
 
   /** Whether its date is yet to come, so that one of the two clocks is wrong. */
@@ -63,8 +64,9 @@ public record Epoch(long value) {
     return value < 0 ? new Epoch(value ^ (topic.digestHigh() >>> 1)) : this;
   }
 
-  private long second() {
-    return value < 0 ? (value >> BELOW_SECOND_BITS) & LAST_SECOND : 0;
+  /** 0 if it is undated. */
+  public long second() {
+    return value < 0 ? (value >> RANDOM_BITS) & LAST_SECOND : 0;
   }
 
   /** The letters and digits that start a cursor. */

@@ -146,8 +146,13 @@ final class HomeRevocations {
   /** It has forgotten no revocation of a token that was issued in this second or later. */
   long remembersFromSecond() {
     long second = wasReadable ? 0 : Long.MAX_VALUE;
-    for (Followed one : followed) second = Math.max(second, one.epoch().remembersFromSecond());
+    for (Followed one : followed) second = Math.max(second, one.epoch().second());
     return second;
+  }
+
+  boolean voidsOlderTokens() {
+    for (Followed one : followed) if (!one.epoch().voidsOlderTokens()) return false;
+    return true;
   }
 
   boolean isWorthWaitingFor() {

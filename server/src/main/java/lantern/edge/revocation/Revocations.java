@@ -67,7 +67,10 @@ public final class Revocations {
   /** Some known home has every revocation of the tokens that were issued from then on. */
   private long rememberedFromSecond = Long.MAX_VALUE;
 
-  /** The same, once every home is known. */
+  /** Every known home says so of the tokens from before then. */
+  private boolean voidsOlderTokens;
+
+  /** That second, once every home is known and says so. */
   private long voidBeforeSecond;
 
   private boolean isStarting = true;
@@ -234,22 +237,23 @@ public final class Revocations {
   private void dateHistories() {
     boolean knowsAll = true;
     rememberedFromSecond = Long.MAX_VALUE;
+    voidsOlderTokens = true;
     for (var home : homes.values()) {
       rememberedFromSecond = Math.min(rememberedFromSecond, home.remembersFromSecond());
+      voidsOlderTokens &= !home.hasBeenKnown() || home.voidsOlderTokens();
       knowsAll &= home.hasBeenKnown();
     }
-    if (!knowsAll || rememberedFromSecond == voidBeforeSecond) return;
-    if (rememberedFromSecond > wallMillis.getAsLong() / 1000 + CLOCKS_DIFFER_SECONDS) {
-      rememberedFromSecond = 0;
-      return;
-    }
+    if (!voidsOlderTokens || rememberedFromSecond == voidBeforeSecond) return;
+    voidsOlderTokens =
+        rememberedFromSecond <= wallMillis.getAsLong() / 1000 + CLOCKS_DIFFER_SECONDS;
+    if (!knowsAll || !voidsOlderTokens) return;
     voidBeforeSecond = rememberedFromSecond;
     for (KeyInUse user : inUse.values()) voided.addAll(user.voidPasses());
   }
 
   private boolean needsSecondOpinion(TokenId token) {
     return token.issuedAtSeconds() < rememberedFromSecond
-        && (token.issuedAtSeconds() > 0 || !hasSecondOpinion);
+        && (!hasSecondOpinion || (voidsOlderTokens && token.issuedAtSeconds() > 0));
   }
 
   private boolean findsSecondOpinion() {

@@ -106,6 +106,8 @@ class RevokingTest {
   void aRebuiltHomeThatIsAloneServesNewerTokensWithoutWaiting() {
     var home = world.in(0);
     world.isolate(home);
+    world.orders.keepGiving();
+    revoker.wallAheadMillis = 400_000;
     world.judge.excuseLoss(home.getFirst().region);
     home.forEach(it -> it.wipe().wallBehindMillis = -400_000);
     home.forEach(Machine::start);
@@ -123,6 +125,7 @@ class RevokingTest {
   @Test
   void aClusterThatLosesEveryDiskRevivesNoToken() {
     revokeBoth();
+    world.orders.keepGiving();
     revoker.wallAheadMillis = 400_000;
     revoker.forgottenSecond = 400;
     world.topology.regions().forEach(world.judge::excuseLoss);

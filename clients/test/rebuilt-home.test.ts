@@ -1,0 +1,49 @@
+import { equal, match } from 'node:assert/strict';
+import { randomBytes } from 'node:crypto';
+import { readFileSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import { signToken, until } from './cluster.ts';
+import { Machines } from './machines.ts';
+
+test('the only home revives no revoked token when it is rebuilt', async (t) => {
+  const machines = await Machines.create(t, 'lisbon-1');
+  const secret = randomBytes(32).toString('hex');
+  const file = join(machines.folder, 'lantern.yaml');
+  const config = JSON.parse(readFileSync(file, 'utf8'));
+  writeFileSync(join(machines.folder, 'jwt.key'), secret, { mode: 0o600 });
+  writeFileSync(file, JSON.stringify({ ...config, auth: { hmac_secret_file: 'jwt.key' } }));
+  const issued = (secondsAgo: number) =>
+    signToken(secret, 3600, {
+      sub: 'eve',
+      iat: Math.floor(Date.now() / 1000) - secondsAgo,
+      lantern: { publish: ['*'] },
+    });
+  async function post(path: string, token: string, body: object) {
+    let answer = { status: 503, text: '' };
+    await until(`${path} is answered`, async () => {
+      const response = await fetch(`http://${config.regions.lisbon[0].client}/v1/${path}`, {
+        method: 'POST',
+        headers: { authorization: `Bearer ${token}` },
+        body: JSON.stringify(body),
+      });
+      answer = { status: response.status, text: await response.text() };
+      return answer.status < 424;
+    });
+    return answer;
+  }
+  const old = issued(60);
+  await machines.start('lisbon-1', { flags: ['--form'] });
+  equal((await post('publish', old, { topic: 'lisbon/a/b', data: 1 })).status, 200);
+  const revoker = signToken(secret, 3600, { lantern: { revoke: true } });
+  equal((await post('revoke', revoker, { sub: 'eve' })).status, 200);
+
+  await machines.wipe('lisbon-1');
+  await machines.start('lisbon-1');
+  match((await machines.run('form')).text, /an earlier `iat` are void/);
+
+  const refused = await post('publish', old, { topic: 'lisbon/a/b', data: 2 });
+  equal(refused.status, 401);
+  match(refused.text, /before this cluster was formed/);
+  equal((await post('publish', issued(0), { topic: 'lisbon/a/b', data: 3 })).status, 200);
+});
