@@ -76,7 +76,12 @@ final class FormCommand implements Callable<Integer> {
       default -> {
         System.out.println("Forming " + region + ", as soon as all its replicas are up.");
         var order = new Change.Form(config.topology().replicas(region), acceptsLoss);
-        yield options.carryOut(config, region, order, region + " has formed.");
+        yield options.carryOut(
+            config,
+            region,
+            order,
+            region
+                + " has formed. Unless an older region lives on, tokens with a `sub` or `jti` and an earlier `iat` are void.");
       }
     };
   }
