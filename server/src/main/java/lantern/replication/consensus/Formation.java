@@ -43,6 +43,10 @@ final class Formation {
     needsNoOrder = true;
   }
 
+  boolean needsNoOrder() {
+    return needsNoOrder;
+  }
+
   /**
    * Gives the reason if the order is refused. It does nothing where a replica has a log.
    *

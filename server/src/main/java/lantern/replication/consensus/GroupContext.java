@@ -76,7 +76,8 @@ final class GroupContext {
   }
 
   Epoch drawEpoch() {
-    return Epoch.dated(wallMillis.getAsLong(), drawName());
+    return Epoch.dated(wallMillis.getAsLong(), drawName())
+        .voidingOlderTokens(!formation.needsNoOrder());
   }
 
   /** For incarnations and join tokens: never 0, and in practice never the same twice. */
