@@ -32,6 +32,7 @@ public final class Auditor {
     var auditors =
         world.machines.stream()
             .flatMap(machine -> world.topics.stream().map(topic -> new Auditor(machine, topic)))
+            .filter(it -> it.machine.process.keeps(it.topic.home()))
             .toList();
     auditors.forEach(Auditor::readOn);
     for (var auditor : auditors) {

@@ -70,10 +70,11 @@ public final class Author {
     return data.toString();
   }
 
-  /** One attempt. There is no answer if the replica dies first. */
+  /** One attempt. There is no answer if the replica dies first, or is in the wrong region. */
   public void publish(Host via, List<Draft> drafts, Consumer<List<Outcome>> answer) {
     var process = via.running();
     if (process == null) return;
+    if (!drafts.stream().allMatch(it -> process.keeps(it.topic().home()))) return;
     long askedAtNanos = world.time.nowNanos();
     var answers = new ArrayList<List<Outcome>>();
     Consumer<List<Outcome>> judged =

@@ -120,7 +120,7 @@ final class Crossings {
         slice -> {
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);
-          if (process.hasEnded()) return;
+          if (process.hasEnded() || !keeps(process, copy)) return;
           var log = process.lane(lanes.get(slice.laneKey())).log();
           copy.storedThrough = log.committedThrough();
           copy.storedLast = log.last().logId();
@@ -133,6 +133,7 @@ final class Crossings {
   void turned(Instance process) {
     var waiting = inFlight.get(process);
     if (waiting == null) return;
+    waiting.removeIf(copy -> !keeps(process, copy));
     for (var copy : waiting) {
       if (holds(process, copy)) {
         copy.fate = new Held(process, wasOnSilentPath(copy));
@@ -220,6 +221,10 @@ final class Crossings {
   private long askedAtNanos(Copy copy) {
     var back = world.wires.path(copy.to, copy.from);
     return copy.sentAtNanos - 2 * LEASE_NANOS - back.delayNanos - back.extraNanos;
+  }
+
+  private boolean keeps(Instance process, Copy copy) {
+    return process.keeps(lanes.get(copy.slice.laneKey()).home());
   }
 
   private boolean holds(Instance process, Copy copy) {

@@ -99,6 +99,11 @@ public final class GatewayHost extends Host {
     }
 
     @Override
+    public boolean keeps(Region home) {
+      return topology.residency().allows(host.region, home);
+    }
+
+    @Override
     public boolean isReady() {
       return upstream.isReady();
     }

@@ -194,6 +194,11 @@ public final class Instance extends Program {
   }
 
   @Override
+  public boolean keeps(Region home) {
+    return topology.residency().allows(host.region, home);
+  }
+
+  @Override
   public boolean isReady() {
     return replica.notReady(nowNanos()).isEmpty()
         && (search == null || search.notReady(nowNanos()).isEmpty());

@@ -189,7 +189,7 @@ public final class Judge implements Watcher, AutoCloseable {
     if (!world.settings.steadyClocks() || lostHomes.contains(lane.home())) return;
     for (var region :
         world.settings.holdsForAll() && !writtenInShortage.contains(entry.chain())
-            ? world.topology.regions()
+            ? world.topology.regionsKeeping(lane.home())
             : List.of(lane.home())) {
       require(
           wasKeptFor(region, truth, position),
@@ -201,7 +201,8 @@ public final class Judge implements Watcher, AutoCloseable {
   void noteOverdue(LaneId lane, Epoch epoch, long position) {
     if (epochs(lane).get(epoch) instanceof Truth truth
         && position > truth.overdueThrough
-        && world.topology.regions().stream().allMatch(it -> wasKeptFor(it, truth, position))) {
+        && world.topology.regionsKeeping(lane.home()).stream()
+            .allMatch(it -> wasKeptFor(it, truth, position))) {
       truth.overdueThrough = position;
     }
   }

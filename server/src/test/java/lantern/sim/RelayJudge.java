@@ -90,7 +90,7 @@ public final class RelayJudge implements Watcher {
     for (int hops = 0; hops < world.machines.size(); hops++) {
       var id = Inspection.parent(relay(child), lane);
       var parent = id == null ? null : world.machine(id);
-      if (parent == null || !parent.isUp()) return;
+      if (parent == null || !parent.isUp() || !parent.process.keeps(lane.home())) return;
       if (!Inspection.children(relay(parent), lane).contains(child.id)) return;
       require(!parent.equals(start), "parents form no cycle");
       child = parent;
@@ -105,7 +105,7 @@ public final class RelayJudge implements Watcher {
       for (var lane : world.topology.lanes()) {
         var pullers =
             world.in(region).stream()
-                .filter(it -> it.isUp() && it.process.topology.has(lane.home()))
+                .filter(it -> it.isUp() && it.process.topology.keeps(region, lane.home()))
                 .filter(it -> Inspection.isPuller(relay(it), lane, it.nowNanos()));
         require(pullers.count() <= 1, "a region with no failure has one puller for each lane");
       }

@@ -107,13 +107,18 @@ public final class Seeds {
       seals.requireAllExchanged();
       return world.counts;
     } catch (RuntimeException | AssertionError e) {
-      world.machines.stream().filter(Machine::isUp).forEach(it -> it.process.traceState());
-      long millis = world.time.nowNanos() / 1_000_000;
-      throw new AssertionError(
-          "seed " + seed + " at " + millis + " ms: " + e.getMessage() + "; " + settings, e);
+      throw failure(seed, world, e);
     } finally {
       world.close();
     }
+  }
+
+  static AssertionError failure(long seed, World world, Throwable cause) {
+    world.machines.stream().filter(Machine::isUp).forEach(it -> it.process.traceState());
+    long millis = world.time.nowNanos() / 1_000_000;
+    return new AssertionError(
+        "seed " + seed + " at " + millis + " ms: " + cause.getMessage() + "; " + world.settings,
+        cause);
   }
 
   public static void showProductLog(World world) {
@@ -141,6 +146,7 @@ public final class Seeds {
           case "files" -> Seeds::runWithFileFaults;
           case "strays" -> Seeds::runWithStrays;
           case "configs" -> Reconfigurations::run;
+          case "residency" -> Borders::run;
           case "rollbacks" -> Rollbacks::run;
           case "small-disks" -> SmallDisks::run;
           case "lasting" -> SmallDisks::runWithLastingFaults;

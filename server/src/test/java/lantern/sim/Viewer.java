@@ -123,6 +123,10 @@ public final class Viewer implements Outlet {
 
   private void subscribe(Session on, Topic topic) {
     if (!on.equals(session)) return;
+    if (!process.keeps(topic.home())) {
+      world.time.after(RETRY_NANOS, () -> subscribe(on, topic));
+      return;
+    }
     Start start =
         cursors.containsKey(topic) ? new Start.After(cursors.get(topic)) : new Start.First();
     on.subscribe(topic, pace == null ? start : new Start.Newest(start, pace));

@@ -10,6 +10,9 @@ public interface Watcher {
   /** A frame, with its link's header, leaves. It may never arrive. */
   default void sent(Machine from, Machine to, Service service, byte[] frame, boolean abandoned) {}
 
+  /** A datagram leaves. It may never arrive. */
+  default void sent(Machine from, Machine to, byte[] datagram) {}
+
   /** A frame, with its link's header, is about to be handed to its core. */
   default void received(Machine from, Machine to, Service service, byte[] frame) {}
 }

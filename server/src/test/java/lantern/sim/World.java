@@ -20,6 +20,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.WatchPace;
@@ -55,7 +56,7 @@ public final class World implements AutoCloseable {
 
   public IndexLimits indexLimits = new IndexLimits(1 << 20, 1 << 20, 1 << 20, 1 << 20, 1);
 
-  /** The same. Only its layout ever changes. */
+  /** The same. Only its layout and its residency ever change. */
   public Topology topology;
 
   /** Each consumer of slices that starts from now on draws its window from these. */
@@ -130,7 +131,18 @@ public final class World implements AutoCloseable {
   public void layOut(Layout layout) {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     topology.regions().forEach(region -> regions.put(region, topology.replicas(region)));
-    topology = new Topology(regions, topology.laneCounts(), layout);
+    topology = new Topology(regions, topology.laneCounts(), layout, topology.residency());
+  }
+
+  /** For the processes that start from now on. */
+  public World restrict(Residency residency) {
+    topology =
+        new Topology(topology.byRegion(), topology.laneCounts(), topology.layout(), residency);
+    return this;
+  }
+
+  public <T extends Host> List<T> keeping(Region home, List<T> among) {
+    return among.stream().filter(it -> topology.keeps(it.region, home)).toList();
   }
 
   public List<Topic> topicsOf(LaneId lane) {
@@ -258,9 +270,10 @@ public final class World implements AutoCloseable {
     long sinceNanos = time.nowNanos();
     for (var gateway : gateways) {
       runUntil("every gateway is level", () -> isFreshSince(gateway, sinceNanos));
+      var kept = topics.stream().filter(it -> topology.keeps(gateway.region, it.home())).toList();
       runUntil(
           "a publish is stored through any gateway",
-          () -> publish(gateway, any(topics)) instanceof Outcome.Stored);
+          () -> publish(gateway, any(kept)) instanceof Outcome.Stored);
     }
     runUntil(
         "every subscriber has every event",
@@ -277,7 +290,7 @@ public final class World implements AutoCloseable {
       var topic = topicsOf(lane).getFirst();
       runUntil(
           "a publish is stored through any replica",
-          () -> publish(any(well), topic) instanceof Outcome.Stored);
+          () -> publish(any(keeping(lane.home(), well)), topic) instanceof Outcome.Stored);
     }
     long sinceNanos = time.nowNanos();
     runUntil(
@@ -306,6 +319,7 @@ public final class World implements AutoCloseable {
 
   boolean isFreshSince(Host host, long sinceNanos) {
     return topology.regions().stream()
+        .filter(host.running()::keeps)
         .map(host.running()::standing)
         .allMatch(
             standing ->
