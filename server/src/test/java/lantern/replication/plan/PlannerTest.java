@@ -6,9 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import lantern.base.cluster.LaneCounts;
+import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,9 +27,24 @@ class PlannerTest {
   @ParameterizedTest
   @CsvSource({"4000, 4000, 1", "100, 100, 0", "100, 4000, 0"})
   void aLaneIsChainedOnlyWhileItIsBehindEverywhere(long oneLag, long otherLag, int moves) {
+    var plan = plan(Residency.ANYWHERE, oneLag, otherLag);
+    assertEquals(moves, plan.routes().size(), plan.toString());
+  }
+
+  /** Sydney's file is stale, so it reports a feed. */
+  @Test
+  void anUnlistedRegionIsNeitherAParentNorALoad() {
+    var plan = plan(new Residency(Map.of(HOME, Set.of(REGIONS.get(1))), Set.of()), 4000, 4000);
+    assertEquals(List.of(), plan.routes());
+    assertEquals(
+        plan(Residency.ANYWHERE, 100, 100).bottlenecks().getFirst().load() / 2,
+        plan.bottlenecks().getFirst().load());
+  }
+
+  private static RoutePlan plan(Residency residency, long oneLag, long otherLag) {
     var replicas = new LinkedHashMap<Region, List<ReplicaId>>();
     for (var region : REGIONS) replicas.put(region, List.of(new ReplicaId(region + "-1")));
-    var topology = new Topology(replicas, 1);
+    var topology = new Topology(replicas, LaneCounts.each(1), Layout.DEFAULT, residency);
     long[] lagMillis = {0, oneLag, otherLag};
     var surveys = new LinkedHashMap<Region, Survey>();
     for (var region : REGIONS) {
@@ -40,8 +60,6 @@ class PlannerTest {
     var egress = new RoutePlan.Bottleneck(HOME, null, 3 * RATE, 2 * RATE, false);
     var planner = new Planner(topology, new RoutePlan(List.of(), List.of(egress), List.of()), 0);
 
-    var plan = planner.plan(surveys, MILLISECONDS.toNanos(250));
-
-    assertEquals(moves, plan.routes().size(), plan.toString());
+    return planner.plan(surveys, MILLISECONDS.toNanos(250));
   }
 }
