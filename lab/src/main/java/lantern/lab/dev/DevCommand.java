@@ -10,9 +10,13 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lantern.base.access.Authority;
 import lantern.base.config.Notation;
 import lantern.node.cli.Subcommand;
@@ -58,6 +62,21 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
 
   @Option(names = "--retention", paramLabel = "TIME", description = "How long events are kept.")
   private String retention = "10m";
+
+  @Option(
+      names = "--residency",
+      paramLabel = "HOME=A,B",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Send that home's events only to these other regions. Repeat it for more homes.")
+  private Map<String, String> residency = new LinkedHashMap<>();
+
+  @Option(
+      names = "--write-only",
+      paramLabel = "A,B",
+      showDefaultValue = Visibility.NEVER,
+      description = "These regions take no other home's events.")
+  private String writeOnly = "";
 
   @Option(names = "--auth", description = "Require tokens, and print one that allows everything.")
   private boolean auth;
@@ -112,7 +131,24 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
             .withBasePort(port)
             .withJvm(forLoad ? Jvm.FULL : Jvm.LIGHT)
             .withSetting("retention", retention);
+    if (!residency.isEmpty()) {
+      var lists = new StringJoiner(", ", "{", "}");
+      residency.forEach((home, list) -> lists.add(known(home) + ": " + listOf(list)));
+      plan = plan.withSetting("residency", lists.toString());
+    }
+    if (!writeOnly.isEmpty()) plan = plan.withSetting("write_only", listOf(writeOnly));
     return auth ? plan.withSetting("auth", "{hmac_secret_file: " + KEY_FILE + "}") : plan;
+  }
+
+  private String listOf(String names) {
+    return names.isEmpty()
+        ? "[]"
+        : Stream.of(names.split(",", -1)).map(this::known).toList().toString();
+  }
+
+  private String known(String region) {
+    if (List.of(regions.split(",", -1)).contains(region)) return region;
+    throw new DevException("there is no region '" + region + "' in --regions " + regions);
   }
 
   private String orderPrefix() {
