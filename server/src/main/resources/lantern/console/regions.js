@@ -68,7 +68,7 @@ export function regionsPanel(regions, chosenId, choose, controls) {
         h(
           'td',
           { class: `lag ${state}`, 'data-home': home },
-          state === 'cut_off' ? 'cut off' : duration(lagMs),
+          state === 'cut_off' || state === 'not_kept' ? state.replace('_', ' ') : duration(lagMs),
         ),
       ),
     );

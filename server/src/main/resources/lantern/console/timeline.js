@@ -7,7 +7,7 @@ import { gatewaysOf, nameOf } from './gateways.js';
 
 /**
  * @typedef {object} Feed One home's events, as one region gets them.
- * @property {HomeState | 'unknown'} state that of the region's worst ready replica, like the lag
+ * @property {HomeState | 'unknown' | 'not_kept'} state that of the region's worst ready replica, like the lag
  * @property {boolean} flows whether any ready replica gets it
  * @property {number | null} lagMs
  * @property {Map<string, number>} lanesByParent
@@ -187,10 +187,12 @@ function feed(states, home) {
   const standings = serving.flatMap(({ homes }) => homes.filter((one) => one.home === home));
   const lags = standings.flatMap(({ lag_ms }) => lag_ms ?? []);
   const pulled = states.flatMap(({ feeds }) => feeds.filter((one) => one.home === home));
+  const isKept = states.some(({ homes }) => homes.some((one) => one.home === home));
+  const otherwise = isKept || states.length === 0 ? 'unknown' : 'not_kept';
   // While a lane changes hands, two replicas may both report it.
   const parents = [...new Map(pulled.map(({ lane, parent }) => [lane, parent])).values()].sort();
   return {
-    state: WORST_FIRST.find((state) => standings.some((one) => one.state === state)) ?? 'unknown',
+    state: WORST_FIRST.find((state) => standings.some((one) => one.state === state)) ?? otherwise,
     flows: standings.some(({ state }) => state !== 'cut_off'),
     lagMs: lags.length ? Math.max(...lags) : null,
     lanesByParent: new Map(
@@ -210,7 +212,7 @@ function differences(before, after) {
   for (const [home, now] of after.feeds) {
     const old = before.feeds.get(home);
     const parents = [...now.lanesByParent.keys()].join(' and ');
-    if (!old || now.state === 'unknown') continue;
+    if (!old || now.state === 'unknown' || now.state === 'not_kept') continue;
     if (now.state === 'cut_off') {
       const text =
         home === after.name ? `${home} has no majority` : `${after.name} is cut off from ${home}`;

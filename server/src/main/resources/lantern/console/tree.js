@@ -177,7 +177,8 @@ function node({ name, replicas, feeds }, index, home, at, radius) {
   const lines = linesOf(name);
   const room = 2 * radius - 18;
   const feed = feeds.get(home);
-  const standing = name === home ? 'home' : duration(feed?.lagMs ?? null);
+  const lag = feed?.state === 'not_kept' ? 'not kept' : duration(feed?.lagMs ?? null);
+  const standing = name === home ? 'home' : lag;
   const gap = replicas.length > 1 ? Math.min(0.3, replicas.length * 0.035) : 0;
   return svg(
     'g',

@@ -108,7 +108,7 @@ final class StatusScreen {
             .flatMap(state -> state.homes().stream())
             .filter(standing -> standing.home().equals(home))
             .toList();
-    if (seen.isEmpty()) return "-";
+    if (seen.isEmpty()) return region.states().isEmpty() ? "-" : "not kept";
     var linked = seen.stream().filter(standing -> !standing.state().equals("cut_off")).toList();
     if (linked.isEmpty()) return "cut off";
     var worst =
