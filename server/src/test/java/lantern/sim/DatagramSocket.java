@@ -80,6 +80,7 @@ final class DatagramSocket implements Datagrams {
     require(datagram.length <= path.largestAllowedBytes, "a datagram fits a packet");
     long leftAtNanos = world.time.nowNanos();
     world.relayJudge.left(process.machine, remote);
+    for (var watcher : world.watchers) watcher.sent(process.machine, remote, datagram);
     if (path.cuts > 0 || peer == null || !hasKeys(peer, path)) return;
     if (datagram.length > path.carriedBytes || !peer.admits(process)) return;
     int bytes = datagram.length + PACKET_OVERHEAD_BYTES;

@@ -56,6 +56,9 @@ public abstract class Program {
 
   public abstract Topics topics();
 
+  /** Whether its client port takes that home's topics, as far as residency goes. */
+  public abstract boolean keeps(Region home);
+
   /** As its clients are told. */
   abstract Freshness.Standing standing(Region home);
 
