@@ -141,7 +141,7 @@ public final class Revoker {
   private Port open(Program process) {
     var revocations =
         new Revocations(
-            () -> world.topology.regions(),
+            () -> world.topology.homesKeptIn(process.host.region),
             process.topics(),
             process::standing,
             publisherOf(process),

@@ -52,7 +52,11 @@ public final class TokenHolder implements Outlet {
   }
 
   public boolean hasEveryTopic() {
-    return subscribed.size() == world.topics.size();
+    return session != null && subscribed.size() == topicsHere().size();
+  }
+
+  private List<Topic> topicsHere() {
+    return world.topics.stream().filter(it -> process.keeps(it.home())).toList();
   }
 
   public void disconnect() {
@@ -74,7 +78,7 @@ public final class TokenHolder implements Outlet {
     session = process.delivery().open(this, process.nowNanos());
     pass = revoker.portOf(process).revocations().guard(id, session, _ -> revoked());
     var opened = session;
-    world.topics.forEach(topic -> subscribe(opened, topic));
+    topicsHere().forEach(topic -> subscribe(opened, topic));
   }
 
   private void request(Program at) {
