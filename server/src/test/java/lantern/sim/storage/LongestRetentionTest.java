@@ -54,7 +54,6 @@ class LongestRetentionTest {
   }
 
   private static void adopt(Machine machine, Retention.Policy policy) {
-    machine.process.replica.shareRetention();
     machine.process.replica.adopt(policy);
   }
 }
