@@ -218,10 +218,6 @@ public final class Replica {
         && drafts.stream().anyMatch(it -> topology.residency().hasList(it.topic().home()));
   }
 
-  public void shareRetention() {
-    consensus.shareRetention();
-  }
-
   public void adopt(Retention.Policy retention) {
     consensus.adopt(retention);
   }

@@ -79,6 +79,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     groups.forEach(host.formation::add);
+    topology.follow(() -> groups.forEach(group -> group.rivals.retell()));
     this.mandates = new Electorates(topology, groups, witnesses.lanes());
     this.notary = new Notary(home, groups, seals);
     this.startedAtNanos = nowNanos;
@@ -205,12 +206,6 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     host.policy.adopt(policy);
     groups.getFirst().rivals.reviewPolicy();
     if (!told.equals(host.policy.toTell())) groups.forEach(group -> group.rivals.retell());
-  }
-
-  /** From now on no neighbour that reaches this replica expires events sooner than it would. */
-  public void shareRetention() {
-    host.policy.share();
-    host.topology.follow(() -> groups.forEach(group -> group.rivals.retell()));
   }
 
   /** By what has committed in a copy of any lane. */

@@ -155,7 +155,22 @@ final class DivergentLogs {
   /** Whether a neighbour's log has had a recovery in which this replica had no part. */
   boolean hasBranchedAway(ReplicaId id) {
     return current(id).filter(it -> it.branchTerm() > group.term()).isPresent()
+        || hasContestedRecovery(id)
         || isOfAnotherFormation(id);
+  }
+
+  /**
+   * Whether a neighbour's log has had a later recovery than this one, which some other log rules
+   * out. A vote for that other log raises this replica's term past both, so the term proves
+   * nothing.
+   */
+  private boolean hasContestedRecovery(ReplicaId id) {
+    var theirs = current(id).orElse(null);
+    if (theirs == null || theirs.branchTerm() <= group.log.last().term()) return false;
+    if (group.role() instanceof Follower follower && follower.follows(id)) return false;
+    return heard.keySet().stream()
+        .flatMap(other -> current(other).stream())
+        .anyMatch(other -> other.lineage().partsFrom(theirs.lineage()));
   }
 
   /**
@@ -295,7 +310,7 @@ final class DivergentLogs {
         configuration.ids(),
         isSuspect,
         configuration.branchTerm(),
-        host.policy.toTell());
+        Optional.of(host.policy.toTell()));
   }
 
   Lineage ownLineage() {

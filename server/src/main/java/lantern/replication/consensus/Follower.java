@@ -92,6 +92,10 @@ final class Follower implements Role {
     return leader == null || mustCatchUp;
   }
 
+  boolean follows(ReplicaId id) {
+    return leader != null && leader.peer().equals(id);
+  }
+
   boolean isInStep() {
     return leader != null && inStep;
   }

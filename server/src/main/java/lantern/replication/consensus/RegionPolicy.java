@@ -34,7 +34,6 @@ final class RegionPolicy {
   private final Set<Region> neighboursRegions = new LinkedHashSet<>();
   private Policy own;
   private Optional<Policy> neighbours = Optional.empty();
-  private boolean isShared;
 
   RegionPolicy(Policy own, Topology topology, Region home) {
     this.home = home;
@@ -46,15 +45,9 @@ final class RegionPolicy {
     own = next;
   }
 
-  void share() {
-    isShared = true;
-  }
-
   /** Never the longest, or two replicas would keep each other from shortening it. */
-  Optional<Upkeep> toTell() {
-    return isShared
-        ? Optional.of(new Upkeep(own, topology.regionsKeeping(home)))
-        : Optional.empty();
+  Upkeep toTell() {
+    return new Upkeep(own, topology.regionsKeeping(home));
   }
 
   /**

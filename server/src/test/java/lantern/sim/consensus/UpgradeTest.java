@@ -44,7 +44,6 @@ class UpgradeTest {
   @Test
   void noPublishFailsAndNoLinkIsClosedForWhatIsNew() {
     try (var world = World.running(Settings.of(3, 3), 1)) {
-      world.sharesRetention = true;
       world.wires.rewrite = this::asTheNextRelease;
       var gateway = world.addGateway(world.in(1).getFirst().region);
       world.view(world.topics, List.of(gateway));

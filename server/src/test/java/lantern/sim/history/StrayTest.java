@@ -410,6 +410,16 @@ class StrayTest {
   /** A drill on the same backups has the same root, and parts only from an unproven entry. */
   @Test
   void norTheSecondRecoveryOfARegionThatHasJustBeenRestored() {
+    recoverAgainBesideADrill(Duration.ZERO);
+  }
+
+  /** The slow path leaves a voter with the new term, and no word from its leader, for a while. */
+  @Test
+  void norDoesAVoteForItsOwnRegionLetAReplicaCopyTheDrill() {
+    recoverAgainBesideADrill(ofMillis(60));
+  }
+
+  private void recoverAgainBesideADrill(Duration betweenTheRest) {
     for (int headStartMillis = 1000; headStartMillis < 1125; headStartMillis += 25) {
       if (world != null) world.close();
       create(Settings.of(3));
@@ -428,6 +438,9 @@ class StrayTest {
       assertNotEquals(backupEpoch, epoch);
 
       home.forEach(Machine::cutPower);
+      for (var pair : List.of(rest, rest.reversed())) {
+        world.wires.path(pair.getFirst(), pair.getLast()).extraNanos = betweenTheRest.toNanos();
+      }
       stray.restore(drilled).start();
       world.runFor(ofMillis(headStartMillis));
 
