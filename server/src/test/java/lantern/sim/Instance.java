@@ -100,7 +100,6 @@ public final class Instance extends Program {
             () -> world.time.nowNanos() / 1_000_000 - machine.wallBehindMillis,
             nowNanos());
     forgetDeletedLanes();
-    if (world.sharesRetention) replica.shareRetention();
     this.publishes = new PublishInbox(replica::publish, newBeat(), this::wake);
     world.orders.started(this);
     if (disk.column().count() > 1) {

@@ -93,6 +93,7 @@ public final class Seeds {
           seed % 3 == 0 ? WatchPace.QUARTER_SECOND : WatchPace.AT_ONCE);
       world.author.fields = world.any(List.of(0, 0, 0, 0, 0, 0, 2, 2, 2, 40));
       world.author.resets = world.random.nextInt(3) == 0;
+      world.author.keeps = seed % 3 == 1;
       world.author.start(MILLISECONDS.toNanos(world.any(List.of(30, 100, 300))));
       var nemesis = new Nemesis(world);
       var storms = new Storms(world);

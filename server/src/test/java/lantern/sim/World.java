@@ -63,9 +63,6 @@ public final class World implements AutoCloseable {
 
   public final List<Viewer> viewers = new ArrayList<>();
 
-  /** Whether replicas that start from now on tell their neighbours of it, as real ones do. */
-  public boolean sharesRetention;
-
   public final List<Watcher> watchers = new ArrayList<>();
 
   /** How often each kind of thing happened. */
