@@ -119,7 +119,6 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             random,
             System::currentTimeMillis,
             System.nanoTime());
-    replica.shareRetention();
     var beat = Metronome.of(topology, topology.regionOf(self));
     this.followersPaceNanos = others.isPresent() ? beat.halfNanos() : PacedLoop.QUICKEST_PACE_NANOS;
     this.publishes = new PublishInbox(replica::publish, beat, core::wake);

@@ -57,14 +57,13 @@ class PendingRemovalTest {
     topics = lanes.stream().flatMap(lane -> world.topicsOf(lane).stream()).toList();
     homeAlone = files.listing(home, RETENTION);
     world.machines.forEach(it -> files.start(it, files.listing(world.machines, RETENTION)));
-    world.machines.forEach(it -> it.process.replica.shareRetention());
     world.settle();
     home.forEach(it -> files.give(it, () -> homeAlone));
     world.runFor(ofSeconds(5));
 
     replaced.kill().wipe();
     replaced.ownFile = homeAlone.topology();
-    replaced.start().process.replica.shareRetention();
+    replaced.start();
     world.runFor(ofSeconds(25));
     assertTrue(lanes.stream().anyMatch(lane -> world.leaders(lane).contains(replaced)));
 
