@@ -103,7 +103,7 @@ class ResidencyTest {
 
   @Test
   void eventsAreHeldForListedRegionsAlone() {
-    plan(Settings.of(3, 1, 1).withRetention(ofSeconds(3), ofMinutes(30))).sharesRetention = true;
+    plan(Settings.of(3, 1, 1).withRetention(ofSeconds(3), ofMinutes(30)));
     world.restrict(AND_WRITE_ONLY).settle();
     world.isolate(world.in(UNLISTED));
     var heal = world.isolate(world.in(LISTED));
