@@ -8,7 +8,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Security;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import lantern.base.config.ConfigException;
 import lantern.node.cli.ClientOptions;
 import lantern.node.cli.Credentials;
@@ -68,6 +71,13 @@ public final class OutboxCommand implements Subcommand, Callable<Void> {
       description = "Read the token from here for each request, so that it can be renewed.")
   private @Nullable Path tokenFile;
 
+  @Option(
+      names = "--home",
+      paramLabel = "HOME=URL[,URL...]",
+      description =
+          "Publish that home's rows to these replicas, if those of --url do not serve it.")
+  private Map<String, String> homes = new LinkedHashMap<>();
+
   @Mixin private ClientOptions client = new ClientOptions();
 
   @Override
@@ -79,6 +89,13 @@ public final class OutboxCommand implements Subcommand, Callable<Void> {
     // After a failover, the database's name leads to another server.
     Security.setProperty("networkaddress.cache.ttl", "1");
     var builder = client.publisher().timeout(RETRY_FOR).maxPendingBytes(MAX_PENDING_BYTES);
+    homes.forEach(
+        (home, urls) ->
+            builder.home(
+                home,
+                Stream.of(urls.split(",", -1))
+                    .map(url -> ClientOptions.checked("--home", url))
+                    .toArray(String[]::new)));
     var permits = new Permits();
     permits.noting(System.getenv().getOrDefault("LANTERN_TOKEN", ""));
     if (tokenFile instanceof Path file) {
