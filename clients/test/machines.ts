@@ -11,6 +11,12 @@ const ENV = { ...process.env, LANTERN_FORM: '', JAVA_OPTS: '-Xmx200m -XX:TieredS
 
 type Ports = Record<'client' | 'peer' | 'admin', number>;
 
+const freePorts = async (): Promise<Ports> => ({
+  client: await freePort(),
+  peer: await freePort(),
+  admin: await freePort(),
+});
+
 export class Machines {
   readonly #running = new Map<string, { child: ChildProcess; log: string }>();
 
@@ -22,9 +28,7 @@ export class Machines {
   /** Each id starts with its region and a dash. Writes `lantern.yaml`, which lists them all. */
   static async create(t: TestContext, ...ids: string[]): Promise<Machines> {
     const ports = new Map<string, Ports>();
-    for (const id of ids) {
-      ports.set(id, { client: await freePort(), peer: await freePort(), admin: await freePort() });
-    }
+    for (const id of ids) ports.set(id, await freePorts());
     const machines = new Machines(mkdtempSync(join(tmpdir(), 'lantern-machines-')), ports);
     mkdirSync(join(machines.folder, 'cache'));
     machines.configure('lantern.yaml', ids);
@@ -76,6 +80,16 @@ export class Machines {
     rmSync(join(this.folder, id), { recursive: true });
   }
 
+  /** Gives it other ports in `lantern.yaml`, as on a machine at another site. */
+  async readdress(id: string): Promise<void> {
+    this.ports.set(id, await freePorts());
+    this.configure('lantern.yaml', [...this.ports.keys()]);
+  }
+
+  client(id: string): string {
+    return `http://${this.#address(id, 'client')}`;
+  }
+
   log(id: string): string {
     return this.#running.get(id)?.log ?? '';
   }
@@ -86,7 +100,7 @@ export class Machines {
 
   /** Publishes to a topic of the replica's own region. */
   async publish(id: string): Promise<{ status: number; cursor?: string; seq?: number }> {
-    const response = await fetch(`http://${this.#address(id, 'client')}/v1/publish`, {
+    const response = await fetch(`${this.client(id)}/v1/publish`, {
       method: 'POST',
       body: JSON.stringify({ topic: `${id.split('-')[0]}/board`, data: 1 }),
     });

@@ -52,9 +52,9 @@ export class Rig {
     readonly docs: Examples,
   ) {}
 
-  static async start(): Promise<Rig> {
+  static async start(...flags: string[]): Promise<Rig> {
     const [cluster, postgres] = await Promise.all([
-      Cluster.start('--regions', 'lisbon,sydney', '--replicas', '1', '--auth'),
+      Cluster.start('--regions', 'lisbon,sydney', '--replicas', '1', '--auth', ...flags),
       Postgres.create(),
     ]);
     await cluster.control('delay', 'lisbon', 'sydney', '20');
