@@ -36,7 +36,6 @@ class OneBuildingTest {
       SharedCap.capEgress(world, world.machines.subList(0, 2), FEED * 8 / 5);
       long lagMillis = feeds.run(30).worstLagMillis(world.machines.subList(1, 4), 5);
       assertTrue(lagMillis < 4000, lagMillis + " ms");
-      
     }
   }
 }
