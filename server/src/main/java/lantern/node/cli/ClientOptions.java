@@ -38,7 +38,7 @@ public final class ClientOptions {
 
   /** Without a final slash. */
   List<String> urls() {
-    return urls.stream().map(ClientOptions::checked).toList();
+    return urls.stream().map(url -> checked("--url", url)).toList();
   }
 
   /** A publisher to these replicas, with the token from the environment. */
@@ -61,9 +61,10 @@ public final class ClientOptions {
     return ca == null ? SSLContext.getDefault() : Authority.trusting(new KeyFile(ca, "--ca"));
   }
 
-  private static String checked(String url) {
+  /** Without a final slash. */
+  public static String checked(String option, String url) {
     var mistake =
-        new ConfigException("--url: expected http://HOST:PORT or https://HOST, not " + url);
+        new ConfigException(option + ": expected http://HOST:PORT or https://HOST, not " + url);
     try {
       if (!url.matches("https?://[^?#]+") || URI.create(url).getHost() == null) throw mistake;
       return url.replaceFirst("/+$", "");
