@@ -230,6 +230,7 @@ final class LanternOutlet implements PublisherCrew.Outlet {
                 done -> {
                   if (done.isSuccess()) setFree();
                 });
+      context.flush(); // A hello that was made beforehand leaves only with a flush.
     }
 
     /** Netty may report a connection or a reply after the close, which alone settles a request. */
