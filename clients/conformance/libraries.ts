@@ -1,5 +1,7 @@
 import { LAUNCHER, ROOT } from '../test/cluster.ts';
 import { javaCommand, output } from '../test/programs.ts';
+import { PUBLISHING } from './publishing.ts';
+import type { Cases } from './scene.ts';
 
 export interface Library {
   name: string;
@@ -7,19 +9,19 @@ export interface Library {
   command(): Promise<string[]>;
   /** It makes tokens, so its adapter takes `sign`. */
   signs?: true;
-  /** Its subscriber is another entry's, so the scripted cases do not try that again. */
-  onlyPublishes?: true;
+  /** The scripted cases, for a variant of a library that does not need them all. */
+  cases?: Cases;
 }
 
+const TYPESCRIPT = ['node', '--import', 'tsx', 'clients/conformance/adapters/typescript.ts'];
 const PYTHON = ['scripts/python', 'clients/conformance/adapters/python.py'];
 
 const ALL: Library[] = [
-  {
-    name: 'typescript',
-    command: async () => ['node', '--import', 'tsx', 'clients/conformance/adapters/typescript.ts'],
-  },
+  { name: 'typescript', command: async () => TYPESCRIPT },
+  // The scripted server has no event streams.
+  { name: 'typescript-streams', command: async () => [...TYPESCRIPT, 'streams'], cases: {} },
   { name: 'python', command: async () => PYTHON, signs: true },
-  { name: 'python-blocking', command: async () => [...PYTHON, 'blocking'], onlyPublishes: true },
+  { name: 'python-blocking', command: async () => [...PYTHON, 'blocking'], cases: PUBLISHING },
   {
     name: 'java',
     async command() {

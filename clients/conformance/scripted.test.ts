@@ -7,7 +7,7 @@ import { PUBLISHING } from './publishing.ts';
 import { ScriptedServer } from './scripted-server.ts';
 import { SUBSCRIBING } from './subscribing.ts';
 
-for (const { name, command, onlyPublishes } of LIBRARIES) {
+for (const { name, command, cases = { ...PUBLISHING, ...SUBSCRIBING } } of LIBRARIES) {
   describe(name, { concurrency: 16 }, () => {
     let program: string[];
     let adapter: Adapter;
@@ -18,7 +18,6 @@ for (const { name, command, onlyPublishes } of LIBRARIES) {
     });
     after(() => adapter.stop());
 
-    const cases = onlyPublishes ? PUBLISHING : { ...PUBLISHING, ...SUBSCRIBING };
     for (const [rule, play] of Object.entries(cases)) {
       test(rule, async (t) => {
         const server = await ScriptedServer.start(t);

@@ -60,6 +60,12 @@ test('the package and its hooks load with require', async () => {
   equal(await run('node', ['--input-type=commonjs', '--eval', code]), 'function function');
 });
 
+test('a tool that does not read exports finds the package and its hooks', async () => {
+  const at = (path: string) => `require('./node_modules/lantern-client${path}')`;
+  const code = `console.log(typeof ${at('')}.Lantern, typeof ${at('/react')}.useBoard)`;
+  equal(await run('node', ['--input-type=commonjs', '--eval', code]), 'function function');
+});
+
 test('the packed types accept right code and refuse wrong code', async () => {
   const code = `import { Lantern } from 'lantern-client';
     new Lantern({ addresses: [], WebSocket }).subscribe<{ card: number }>('a/b', {

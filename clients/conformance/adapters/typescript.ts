@@ -3,7 +3,14 @@
 import { readFileSync } from 'node:fs';
 import { createInterface } from 'node:readline';
 import { Lantern, LanternError, type LanternEvent, Publisher } from 'lantern-client';
-import WebSocket from 'ws';
+import NodeSocket from 'ws';
+
+/** With the argument `streams`, every socket is refused, as by a proxy. */
+class WebSocket extends NodeSocket {
+  constructor(url: string) {
+    super(process.argv.includes('streams') ? url.replace('/v1/ws', '/blocked') : url);
+  }
+}
 
 const clients = new Map<number, { lantern: Lantern; publisher: Publisher }>();
 const closable = new Map<number, { close(): void }>();

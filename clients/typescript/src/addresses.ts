@@ -20,7 +20,8 @@ export class Addresses {
     const urls = addresses.map((address) => {
       const [, secure, rest] = /^(?:http|ws)(s?):\/\/([^?#]+?)\/*$/.exec(address) ?? [];
       if (!rest) throw new TypeError(`"${address}" is not an address like "https://example.com"`);
-      return new URL(`${scheme}${secure}://${rest}${path}`).href;
+      // Older releases of React Native add a slash to every URL.
+      return new URL(`${scheme}${secure}://${rest}${path}`).href.replace(/\/$/, '');
     });
     return new Addresses(urls);
   }

@@ -17,3 +17,11 @@ export const plus = (at: Moment, ms: number): Moment => ({
 /** By whichever clock has run further. A step of the wall clock can only make it too old. */
 export const ageMs = (at: Moment): number =>
   Math.max(steadyMs() - at.steadyMs, Date.now() - at.wallMs);
+
+/** As `AbortSignal.timeout`, which older releases of React Native lack. */
+export function timeoutSignal(ms: number): AbortSignal {
+  const controller = new AbortController();
+  const timer: unknown = setTimeout(() => controller.abort(new Error('it took too long')), ms);
+  (timer as { unref?(): void }).unref?.();
+  return controller.signal;
+}

@@ -1,29 +1,25 @@
 import { Addresses } from './addresses.ts';
 import { reconnectMs, STABLE_MS } from './backoff.ts';
 import { now, steadyMs } from './clock.ts';
-import { diagnose } from './diagnosis.ts';
+import { diagnoser } from './diagnosis.ts';
 import { LanternError } from './error.ts';
-import type { Frame, Request } from './frames.ts';
+import { type Frame, parseFrame, type Request } from './frames.ts';
 import { Lease } from './lease.ts';
+import {
+  CLOSE_BUSY,
+  CLOSE_FOR_GOOD,
+  CLOSE_TOO_LARGE,
+  CLOSE_UNAUTHORIZED,
+  NO_TOPIC,
+  type Socket,
+  type SocketClass,
+} from './socket.ts';
+import { baseOf, Fallback } from './streams/fallback.ts';
+import { StreamSocket } from './streams/stream-socket.ts';
 import { type Token, Tokens } from './tokens.ts';
 import { HIDDEN_HEARTBEAT_S, VISIBLE_HEARTBEAT_S, Watchdog } from './watchdog.ts';
 
 export type ConnectionState = 'connecting' | 'connected' | 'closed';
-
-/** The part of the standard `WebSocket` that the client uses. The `ws` package has it too. */
-export type SocketClass = new (url: string) => Socket;
-
-interface Socket {
-  send(text: string): void;
-  close(code?: number): void;
-  addEventListener(type: 'open', listener: () => void): void;
-  addEventListener(type: 'error', listener: (event: object) => void): void;
-  addEventListener(type: 'message', listener: (event: { data: unknown }) => void): void;
-  addEventListener(
-    type: 'close',
-    listener: (event: { code: number; reason?: string }) => void,
-  ): void;
-}
 
 export interface ConnectionOptions {
   /** Replicas or their load balancers, such as `https://sydney.example.com`. All count as equal. */
@@ -44,17 +40,11 @@ interface Listener {
   frame(frame: Frame, text: string): void;
   /** The lease has run out, is still out, or is back. */
   lease(): void;
+  shownOrHidden(): void;
   error(error: LanternError): void;
   signedOut(error: LanternError): void;
 }
 
-/** The replica then knows that the client will not return, and takes it off rosters at once. */
-const CLOSE_FOR_GOOD = 1000;
-const CLOSE_TOO_LARGE = 1009;
-const CLOSE_BUSY = 1013;
-const CLOSE_UNAUTHORIZED = 4401;
-/** Every `unsubscribe` is answered, and no subscription can have this name. */
-const NO_TOPIC = '';
 const TOKEN_TOO_LARGE =
   'the token is over 32 KiB; grant patterns, such as "lisbon/acme/*", not lists';
 
@@ -70,12 +60,14 @@ export class Connection {
   readonly #addresses: Addresses;
   readonly #tokens: Tokens;
   readonly #Socket: SocketClass;
+  readonly #fallback: Fallback;
   readonly #listener: Listener;
   readonly #watchdog = new Watchdog(
     () => this.#failed('no answer'),
     () => this.lease.isHeld,
   );
   readonly #page = new AbortController();
+  readonly #diagnose = diagnoser(this.#page.signal);
   /** The addresses whose failure the application has been told of, in this outage. */
   readonly #explained = new Set<string>();
   /** Each home's word of how far it had come. Shown again, it tells a home that was rolled back. */
@@ -101,6 +93,11 @@ export class Connection {
       throw new TypeError('this runtime has no WebSocket: pass one, such as the "ws" package\'s');
     }
     this.#listener = listener;
+    this.#fallback = new Fallback(
+      this.#Socket,
+      () => this.#addresses.current,
+      () => this.#networkChanged(),
+    );
     const { signal } = this.#page;
     globalThis.addEventListener?.('online', () => this.#networkChanged(), { signal });
     globalThis.addEventListener?.(
@@ -157,6 +154,7 @@ export class Connection {
     this.#abandonSocket(CLOSE_FOR_GOOD);
     clearTimeout(this.#retryTimer);
     this.#page.abort();
+    this.#fallback.stop();
     this.#enter('closed');
   }
 
@@ -172,11 +170,12 @@ export class Connection {
       if (this.#state === 'closed') return;
       this.#heartbeatS = this.#wantedHeartbeatS();
       const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1`;
-      this.#attach(new this.#Socket(url), token);
+      const streams =
+        this.#fallback.isBlocked && new StreamSocket(baseOf(this.#addresses.current), token);
+      this.#attach(streams || new this.#Socket(url), token);
     } catch (error) {
-      this.drop(
-        error instanceof LanternError ? error : new LanternError('unreachable', `${error}`),
-      );
+      if (error instanceof LanternError) this.drop(error);
+      else this.#failed(`${error}`); // Firefox throws if the page's policy forbids the socket.
     }
   }
 
@@ -188,6 +187,7 @@ export class Connection {
     socket.addEventListener('open', () => {
       if (socket !== this.#socket) return;
       this.#isOpen = true;
+      if (!this.#fallback.isBlocked) this.#fallback.stop();
       if (token !== undefined) this.#greetedAt = now();
       this.#sendToken(this.#token);
       const seal = [...this.#seals.values()].join();
@@ -215,8 +215,9 @@ export class Connection {
   }
 
   /** One failure is routine. From the second in a row, each address's is explained once. */
-  #failed(detail?: string, explain = this.#state === 'connected' ? null : diagnose): void {
+  #failed(detail?: string, explain = this.#state === 'connected' ? null : this.#diagnose): void {
     const url = this.#addresses.current;
+    if (!this.#isOpen) this.#fallback.failedToOpen();
     this.drop();
     if (!explain || this.#failures < 2 || this.#explained.has(url)) return;
     this.#explained.add(url);
@@ -236,7 +237,7 @@ export class Connection {
   }
 
   #receive(text: string): void {
-    const frame = parse(text);
+    const frame = parseFrame(text);
     if (!frame) {
       this.drop(new LanternError('protocol', 'the replica sent a frame that is not a JSON object'));
       return;
@@ -294,6 +295,7 @@ export class Connection {
     }
     this.#adjustHeartbeat();
     this.lease.review();
+    this.#listener.shownOrHidden();
   }
 
   /** The socket is most likely dead, and would not say so. */
@@ -315,13 +317,5 @@ export class Connection {
     if (state === this.#state) return;
     this.#state = state;
     this.#listener.state(state);
-  }
-}
-
-function parse(text: string): Frame | null {
-  try {
-    return JSON.parse(text);
-  } catch {
-    return null;
   }
 }

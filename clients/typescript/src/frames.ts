@@ -52,3 +52,11 @@ export type Frame =
 export type ResetReason = 'expired' | 'unknown_cursor' | 'requested';
 export type NoValueReason = 'unused' | 'expired' | 'requested';
 export type HomeState = 'live' | 'lagging' | 'cut_off';
+
+export function parseFrame(text: string): Frame | null {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return null;
+  }
+}

@@ -1,4 +1,4 @@
-export type { ConnectionState, SocketClass } from './connection.ts';
+export type { ConnectionState } from './connection.ts';
 export { LanternError } from './error.ts';
 export type { FollowOptions } from './follow.ts';
 export { Lantern, type LanternOptions, type Status } from './lantern.ts';
@@ -7,6 +7,7 @@ export type { Receipt } from './publish/backlog.ts';
 export { Publisher, type PublisherOptions, type PublishOptions } from './publish/publisher.ts';
 export type { Revoked } from './publish/revoker.ts';
 export type { Snapshot } from './snapshot.ts';
+export type { SocketClass } from './socket.ts';
 export type {
   LanternEvent,
   Position,

@@ -66,6 +66,9 @@ export class Lantern {
       lease: () => {
         for (const home of this.#homes.keys()) this.#tell(home);
       },
+      shownOrHidden: () => {
+        for (const watch of this.#watches.values()) watch.pauseOrResume();
+      },
       error: this.#report,
       signedOut: (error) => this.#signOut(error),
     });

@@ -38,16 +38,17 @@ const NO_EVENTS = { events: [] };
 export function useValue<T = unknown>(
   lantern: Lantern | undefined,
   topic: string,
-  { everyMs }: Pick<WatchOptions, 'everyMs'> = {},
+  { everyMs, pauseWhenHidden }: Pick<WatchOptions, 'everyMs' | 'pauseWhenHidden'> = {},
 ): ValueView<T> {
   return useView<Omit<ValueView<T>, keyof View>>(
     lantern,
-    [topic, everyMs],
+    [topic, everyMs, pauseWhenHidden],
     {},
     (client, show, callbacks) =>
       client.watch<T>(topic, {
         ...callbacks,
         everyMs,
+        pauseWhenHidden,
         onValue: ({ data }) => show({ value: data }),
         onNoValue: ({ reason }) => show({ missing: reason }),
       }),

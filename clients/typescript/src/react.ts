@@ -129,7 +129,7 @@ export function useBoard<Board, Edit = unknown>(
       return followInGroup<Edit>(lantern, topic, {
         async load(position, signal) {
           const snapshot = await latest.current.load(position, signal);
-          signal.throwIfAborted();
+          if (signal.aborted) throw signal.reason;
           if (snapshot?.board === undefined) {
             throw new TypeError(`expected {board, seq}, not {${Object.keys(snapshot ?? {})}}`);
           }

@@ -69,13 +69,15 @@ export class Loader {
     const { signal } = running;
     const lateCalls = this.#lateCalls;
     this.#running = running;
+    let reason: Error | undefined; // In older releases of React Native, a signal keeps none.
     const timer = setTimeout(() => {
-      running.abort(new Error(`it took over ${this.#timeoutMs / 1000} s`));
+      reason = new Error(`it took over ${this.#timeoutMs / 1000} s`);
+      running.abort(reason);
       this.#timeoutMs = Math.min(2 * this.#timeoutMs, LONGEST_TIMEOUT_MS);
     }, this.#timeoutMs);
     try {
       const loaded = await new Promise<Loaded>((resolve, reject) => {
-        signal.addEventListener('abort', () => reject(signal.reason));
+        signal.addEventListener('abort', () => reject(reason ?? signal.reason));
         Promise.resolve(this.#load(latest, signal)).then((value) => {
           if (signal.aborted) this.#finishedLate();
           resolve(value);

@@ -13,6 +13,8 @@ export interface NoValue extends Position {
 export interface WatchOptions<T = unknown> {
   /** The least time between values. A topic's watches share the quickest of their paces. */
   everyMs?: (typeof PACES)[number];
+  /** Takes no values while the tab is hidden, and the newest once it is shown again. */
+  pauseWhenHidden?: boolean;
   /** The newest event. It replaces the last one, and events between the two may be skipped. */
   onValue(value: LanternEvent<T>): void;
   /** Lantern has no current value, so stop showing the last one, and ask your backend. */
@@ -61,9 +63,19 @@ export class Watch {
   }
 
   remove(watcher: Watcher): void {
-    if (!this.#watchers.delete(watcher) || this.#watchers.size > 0) return;
-    this.#leave();
-    this.#host.forget(this.#topic);
+    if (!this.#watchers.delete(watcher)) return;
+    if (this.#watchers.size > 0) {
+      if (this.#isPaused()) this.pauseOrResume();
+    } else {
+      this.#leave();
+      this.#host.forget(this.#topic);
+    }
+  }
+
+  pauseOrResume(): void {
+    if (this.#isPaused() && this.#phase === 'asked') this.#leave();
+    else if (this.#phase === 'idle') this.#ask();
+    queueMicrotask(() => this.settle());
   }
 
   /** Frees the topic on this connection, and goes on over another. */
@@ -130,8 +142,13 @@ export class Watch {
     return Math.min(...[...this.#watchers].map(({ options }) => options.everyMs ?? 0));
   }
 
+  #isPaused(): boolean {
+    const pauses = ({ options }: Watcher) => options.pauseWhenHidden;
+    return Boolean(globalThis.document?.hidden) && [...this.#watchers].every(pauses);
+  }
+
   #ask(): void {
-    if (!this.#host.connection.isOpen) return;
+    if (!this.#host.connection.isOpen || this.#isPaused()) return;
     this.#phase = 'asked';
     this.#everyMs = this.#quickestMs();
     this.#host.connection.send({

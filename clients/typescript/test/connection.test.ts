@@ -306,3 +306,17 @@ for (const isOpen of [false, true]) {
     deepEqual(socket.requests().slice(-2), [{ type: 'auth', token: jwt(601) }, subscribe()]);
   });
 }
+
+test('an outage moves nobody to event streams, even if HTTP is back first', async (t) => {
+  const { lantern, dialled, accepted, pass, fetch, handlers } = scene(t);
+  lantern.subscribe(TOPIC, handlers);
+  fetch.mock.mockImplementation(async () => Response.json({ homes: ['lisbon'] }));
+  for (let i = 0; i < 3; i++) (await dialled()).hangUp();
+  const sockets = [await accepted(), await accepted()];
+  await pass(1_000);
+  deepEqual(
+    sockets.flatMap((socket) => socket.requests()),
+    [subscribe()],
+  );
+  equal(sockets.filter(({ closed }) => closed).length, 1, 'the check has closed its socket');
+});

@@ -3,6 +3,7 @@ import { type TestContext, test } from 'node:test';
 import type { WatchOptions } from '../src/index.ts';
 import {
   event,
+  fakePage,
   refusal,
   scene,
   subscribe,
@@ -166,4 +167,33 @@ test('a pace or a count that no replica takes is refused at once', (t) => {
   throws(() => lantern.watch(TOPIC, { ...widget, everyMs: 100 as 0 }), /250, 1000/);
   throws(() => lantern.watch(TOPIC, { onValue() {} } as never), /onNoValue/);
   throws(() => lantern.subscribe(TOPIC, { ...handlers, last: 1001 }), /1,000/);
+});
+
+test('a hidden tab pauses a watch only if all its watchers agree, and is not live meanwhile', async (t) => {
+  const page = fakePage(t);
+  const { lantern, accepted, pass } = scene(t);
+  const shown: unknown[] = [];
+  const quiet = { onValue() {}, onNoValue() {} };
+  lantern.watch(TOPIC, {
+    ...quiet,
+    pauseWhenHidden: true,
+    onValue: ({ seq }) => shown.push(seq),
+    onState: (state) => shown.push(state),
+  });
+  const other = lantern.watch(TOPIC, quiet);
+  const socket = await accepted();
+  const setHidden = async (hidden: boolean) => {
+    Object.assign(page, { hidden }).dispatchEvent(new Event('visibilitychange'));
+    await pass();
+    return socket.requests().filter(({ type }) => type !== 'heartbeat');
+  };
+  socket.say(watching(1), value(1), LIVE);
+  socket.requests();
+  deepEqual(await setHidden(true), []);
+  other.close();
+  deepEqual(await setHidden(true), [UNSUBSCRIBE]);
+  socket.say(value(2), UNSUBSCRIBED);
+  deepEqual(await setHidden(false), [watch('e-1')]);
+  socket.say(watching(9), value(9), LIVE);
+  deepEqual(shown, ['catching_up', 1, 'live', 'catching_up', 9, 'live']);
 });

@@ -166,6 +166,11 @@ export class Publisher {
  * times tell apart copies of a machine whose random source has not yet noticed the copying.
  */
 function drawKey(): string {
+  if (!globalThis.crypto?.getRandomValues) {
+    throw new TypeError(
+      'this runtime has no crypto.getRandomValues: give each event a key, or in React Native import "react-native-get-random-values"',
+    );
+  }
   const random = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(9))));
   const micros = Math.floor(steadyMs() * 1000) % 1000;
   return random + (Date.now() * 1000 + micros).toString(36);

@@ -1,6 +1,6 @@
 import { Addresses } from '../addresses.ts';
 import { reconnectMs } from '../backoff.ts';
-import { steadyMs } from '../clock.ts';
+import { steadyMs, timeoutSignal } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import { type Token, Tokens } from '../tokens.ts';
 
@@ -56,7 +56,7 @@ async function post(
       method: 'POST',
       body,
       headers: { authorization: `Bearer ${await tokens.get()}` },
-      signal: AbortSignal.timeout(ANSWER_WITHIN_MS),
+      signal: timeoutSignal(ANSWER_WITHIN_MS),
     });
     return { ...((await response.json()) as Answer), status: response.status };
   } catch (cause) {
