@@ -29,8 +29,10 @@ import lantern.edge.port.protocol.FrameJson;
 import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.TimedPings;
 import lantern.edge.port.records.Ending;
 import lantern.edge.port.wire.ClientWire;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A subscriber on {@code /v1/events}. Its response is always a 200, since a browser gives up for
@@ -96,6 +98,7 @@ final class EventStream extends Subscriber {
   /** Topics that are not ready, by name. They are asked for again while the others go on. */
   private final Map<String, Frame.Failure> unserved = new LinkedHashMap<>();
 
+  private @Nullable TimedPings pings;
   private boolean servesAny;
   private boolean failed;
   private boolean closing;
@@ -123,6 +126,7 @@ final class EventStream extends Subscriber {
   @Override
   void begin(HttpRequest request, Query query, Session session) throws Refusal {
     String lastId = request.headers().get("last-event-id", "");
+    if (query.isOn("clock")) pings = new TimedPings(System.nanoTime());
     Verdict.Accepted token = authenticate(request, query);
     if (!admit(token, session)) return;
     List<Topic> named = topics(query, token.grant());
@@ -199,6 +203,7 @@ final class EventStream extends Subscriber {
   @Override
   public void send(Frame frame) {
     if (failed || (frame instanceof Frame.Failure failure && outlives(failure))) return;
+    if (pings != null && pings.replaces(frame)) return;
     var json = jsonOf(frame);
     // While the id is still that of the frame before.
     announceIfLarge(json);
@@ -249,11 +254,19 @@ final class EventStream extends Subscriber {
 
   @Override
   void put(FrameJson json) {
+    beginEvent(json.length());
+    json.writeTo(wire);
+    endEvent();
+  }
+
+  private void beginEvent(int dataBytes) {
     int idBytes = cursors.length == 0 ? 0 : ID.length + cursors.length;
     for (byte[] cursor : cursors) idBytes += cursor.length;
-    beginChunk(DATA.length + json.length() + idBytes + 2);
+    beginChunk(DATA.length + dataBytes + idBytes + 2);
     wire.put(DATA);
-    json.writeTo(wire);
+  }
+
+  private void endEvent() {
     wire.put('\n');
     // Last, since some parsers take an id at once, and would skip an event that is cut short.
     putId();
@@ -264,6 +277,11 @@ final class EventStream extends Subscriber {
   @Override
   public boolean flush() {
     if (failed) close(Retry.SLOW);
+    if (pings != null && !closing && pings.takeDue(System.nanoTime())) {
+      beginEvent(pings.length());
+      pings.writeTo(wire);
+      endEvent();
+    }
     return super.flush();
   }
 
