@@ -25,6 +25,18 @@ import { byId } from './dom.js';
  * @typedef {{region: string, replicas: Replica[], gateways: GatewayView[], whole_keepers?: number[]}} RegionView
  * @typedef {{regions: RegionView[], bottlenecks: Bottleneck[], problems: Problem[]}} ClusterView
  *
+ * @typedef {{process: string, error: string}} Unanswered
+ * @typedef {{topic: string, watch: boolean, asked_at: string, left_at: string | null, from: string, cursor: string, behind: number, lag_ms: number | null}} Followed
+ * @typedef {{time: string, type: string, code: string, topic?: string, home?: string, cursor?: string, message?: string}} Notice
+ * @typedef {{process: string, region: string, user: string | null, address: string | null, forwarded_for: string | null, transport: string}} Peer
+ * @typedef {{opened_at: string, age_ms: number, ended_at: string | null, reason: string | null, message: string | null}} Life
+ * @typedef {Peer & Life & {stalled: boolean, topic_count: number, topics: Followed[], earlier_topics: Followed[], notices: Notice[]}} Connection
+ * @typedef {{connections: Connection[], connection_count: number, ended: Connection[], ended_count: number, unanswered: Unanswered[]}} ConnectionsView
+ * @typedef {{seq: number, time: string | null, bytes: number, preview: string | null}} StoredEvent
+ * @typedef {{topic: string, epoch: string, head: number, truncated: boolean, events: StoredEvent[]}} TopicView
+ * @typedef {{project: string, published: number, published_bytes: number, delivered: number, socket_seconds: number}} ProjectUsage
+ * @typedef {{projects: ProjectUsage[], next: string | null, others: ProjectUsage, unanswered: Unanswered[]}} UsageView
+ *
  * @typedef {{a: string, b: string, cut: boolean, delay_ms: number, usual_delay_ms: number, cap_mbit: number, loss_percent: number}} Link
  * @typedef {{id: string, region: string, state: string, client: string, admin: string, gateway: boolean}} Process
  * @typedef {{replicas: Process[], links: Link[], egresses: {region: string, cap_mbit: number}[]}} DevState
@@ -33,26 +45,30 @@ import { byId } from './dom.js';
 const TOKEN_KEY = 'lantern-admin-token';
 const TIMEOUT_MS = 15_000;
 
+let isDev = false;
+
 /** It is kept for this tab only. */
 export const token = () => sessionStorage.getItem(TOKEN_KEY) ?? undefined;
 
-/** Asks for a token for as long as one is refused. @type {(isDev: boolean) => Promise<ClusterView>} */
-export async function clusterView(isDev) {
+/** Asks for a token for as long as one is refused. @param {string} path @param {Record<string, string>} [query] */
+export async function adminGet(path, query) {
   for (;;) {
-    const response = await request('v1/cluster', withToken());
-    if (response.status !== 401 && response.status !== 403) return parse(response);
+    const response = await request(
+      `v1/${path}${query ? `?${new URLSearchParams(query)}` : ''}`,
+      withToken(),
+    );
+    // With auth off, a 403 is about the page's address, and no token would help.
+    if (response.status !== 401 && !(response.status === 403 && token())) return parse(response);
     const refusal = token() ? 'That token is wrong, has expired, or lacks "admin". ' : '';
-    await askForToken(refusal + tokenAdvice(isDev), false);
+    await askForToken(refusal + tokenAdvice(), false);
   }
 }
 
 export const isAskingForToken = () => byId('login').hasAttribute('open');
 
-/** @param {boolean} isDev */
-export const changeToken = (isDev) => askForToken(tokenAdvice(isDev), true);
+export const changeToken = () => askForToken(tokenAdvice(), true);
 
-/** @param {boolean} isDev */
-const tokenAdvice = (isDev) =>
+const tokenAdvice = () =>
   isDev
     ? 'Paste the LANTERN_TOKEN that "lantern dev" printed. The demo board needs its right to subscribe and publish.'
     : 'Paste one with the "admin" claim, such as "lantern token --admin" prints.';
@@ -60,7 +76,8 @@ const tokenAdvice = (isDev) =>
 /** Null unless this page came from `lantern dev`. @returns {Promise<DevState | null>} */
 export async function devState() {
   const response = await request('dev/state', {});
-  return response.status === 404 ? null : parse(response);
+  isDev = response.status !== 404;
+  return isDev ? parse(response) : null;
 }
 
 /** @type {(words: string[]) => Promise<DevState>} */
@@ -80,7 +97,10 @@ const request = (path, init) => fetch(path, { ...init, signal: AbortSignal.timeo
 async function parse(response) {
   if (response.ok) return response.json();
   const isText = response.headers.get('content-type')?.startsWith('text/plain');
-  throw new Error(isText ? await response.text() : `the server answers ${response.status}`);
+  const message = isText
+    ? await response.text()
+    : (await response.json().catch(() => ({}))).message;
+  throw new Error(message ?? `the server answers ${response.status}`);
 }
 
 /** @type {(reason: string, mayKeep: boolean) => Promise<void>} */

@@ -14,6 +14,23 @@ export const h = (tag, props = {}, ...children) =>
 export const svg = (tag, props = {}, ...children) =>
   fill(document.createElementNS('http://www.w3.org/2000/svg', tag), props, children);
 
+/** A column with no heading is left out. @type {(headings: Child[], rows: Child[][]) => Element} */
+export function table(headings, rows) {
+  /** @type {(tag: string, cells: Child[]) => Element} */
+  const row = (tag, cells) =>
+    h(
+      'tr',
+      {},
+      cells.map((cell, index) => !!headings[index] && h(tag, {}, cell)),
+    );
+  const body = h(
+    'tbody',
+    {},
+    rows.map((cells) => row('td', cells)),
+  );
+  return h('div', { class: 'scrolls' }, h('table', {}, h('thead', {}, row('th', headings)), body));
+}
+
 /** @param {string} id */
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 

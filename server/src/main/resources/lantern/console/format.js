@@ -12,14 +12,24 @@ export function duration(ms) {
 }
 
 /** @param {number} count */
-export const bytes = (count) =>
-  count < 1e9 ? `${amount(count / 1e6)} MB` : `${amount(count / 1e9)} GB`;
+export function bytes(count) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, count)) / 3));
+  return `${amount(count / 1000 ** power)} ${['B', 'kB', 'MB', 'GB', 'TB'][power]}`;
+}
 
 /** @param {number} bytesPerS */
 export const mbit = (bytesPerS) => (bytesPerS * 8e-6).toFixed(1);
 
 /** @param {number} epochMs */
 export const clock = (epochMs) => new Date(epochMs).toLocaleTimeString('en-GB');
+
+/** In the browser's zone, with its date unless that is today. @param {string} time */
+export function moment(time) {
+  const date = new Date(time);
+  const day = date.toLocaleDateString('en-GB', { day: 'numeric', month: 'short' });
+  const isToday = date.toDateString() === new Date().toDateString();
+  return `${isToday ? '' : `${day} `}${clock(date.getTime())}`;
+}
 
 /** @type {(count: number, noun: string) => string} */
 export const plural = (count, noun) => `${amount(count)} ${noun}${count === 1 ? '' : 's'}`;

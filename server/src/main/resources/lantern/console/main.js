@@ -1,14 +1,17 @@
 // Polls the server, and redraws the page when anything changes.
 
-import { changeToken, clusterView, devState, isAskingForToken, order, token } from './api.js';
+import { adminGet, changeToken, devState, isAskingForToken, order, token } from './api.js';
 import { bottlenecksPanel } from './bottlenecks.js';
 import { Demo } from './demo.js';
 import { h, show } from './dom.js';
 import { killSwitches, linksPanel, replicaControls } from './faults.js';
+import { followLinks } from './pages.js';
 import { lagPanel, problemsPanel, ratesPanel, summary } from './panels.js';
 import { regionsPanel } from './regions.js';
+import { supportPage } from './support.js';
 import { Timeline } from './timeline.js';
 import { feedsPanel, NARROW } from './tree.js';
+import { usagePage } from './usage.js';
 import { REFUSAL_SHOWN_MS } from './viewer.js';
 
 const POLL_MS = 1000;
@@ -48,7 +51,7 @@ function draw() {
   const controls = (/** @type {string} */ id) => (dev ? replicaControls(dev, id, send) : []);
   const { problems, bottlenecks } = timeline;
   show('summary', summary(regions, problems, page.trouble));
-  show('access', [token() && h('button', { onclick: () => changeToken(!!dev) }, 'change token')]);
+  show('access', [token() && h('button', { onclick: changeToken }, 'change token')]);
   if (regions.length === 0) return;
   show(
     'feeds',
@@ -110,7 +113,7 @@ async function poll() {
   );
   try {
     if (page.dev !== null) update({ dev: await devState() });
-    timeline.add(await clusterView(!!page.dev), Date.now(), page.dev?.replicas ?? []);
+    timeline.add(await adminGet('cluster'), Date.now(), page.dev?.replicas ?? []);
     update({ trouble: '' });
   } catch (error) {
     loseView(error instanceof Error && error.name === 'Error' ? error.message : 'no answer');
@@ -125,5 +128,11 @@ async function poll() {
 
 addEventListener('click', ignoreSecondClick, { capture: true });
 NARROW.addEventListener('change', () => update());
+followLinks(
+  new Map([
+    ['support', supportPage],
+    ['usage', usagePage],
+  ]),
+);
 update();
 await poll();

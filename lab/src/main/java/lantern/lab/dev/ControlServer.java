@@ -14,13 +14,14 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import lantern.node.admin.AdminReply;
 import lantern.node.admin.ConsoleFiles;
-import org.jspecify.annotations.Nullable;
 
 /** The dev cluster's own port: its state, its orders, and a console that outlives any replica. */
 final class ControlServer implements AutoCloseable {
   private static final String ORDERS = "/dev/";
-  private static final String VIEW = "/v1/cluster";
   private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(5);
+
+  /** These ask every process up to three times. */
+  private static final Duration INQUIRY_TIMEOUT = VIEW_TIMEOUT.multipliedBy(2);
 
   private final DevCluster cluster;
   private final HttpServer server;
@@ -87,7 +88,8 @@ final class ControlServer implements AutoCloseable {
               .map(board -> AdminReply.json(200, board))
               .orElse(AdminReply.text(503, "the board's home does not answer"));
       case "/dev/state" -> AdminReply.json(200, DevState.of(cluster));
-      case VIEW -> view(exchange.getRequestHeaders().getFirst("Authorization"));
+      case "/v1/cluster", "/v1/topic" -> passOn(exchange, VIEW_TIMEOUT);
+      case "/v1/cluster/connections", "/v1/cluster/usage" -> passOn(exchange, INQUIRY_TIMEOUT);
       default -> ConsoleFiles.find(path).orElse(AdminReply.text(404, "no such page"));
     };
   }
@@ -102,10 +104,13 @@ final class ControlServer implements AutoCloseable {
   }
 
   /** The first replica that answers gathers the view, and judges the token. */
-  private AdminReply view(@Nullable String authorization) {
+  private AdminReply passOn(HttpExchange exchange, Duration timeout) {
+    String authorization = exchange.getRequestHeaders().getFirst("Authorization");
+    URI asked = exchange.getRequestURI();
+    String path = asked.getPath() + (asked.getRawQuery() == null ? "" : "?" + asked.getRawQuery());
     for (var replica : cluster.replicas()) {
       if (replica.state() != ReplicaProcess.State.RUNNING) continue;
-      var request = HttpRequest.newBuilder(replica.adminUrl().resolve(VIEW)).timeout(VIEW_TIMEOUT);
+      var request = HttpRequest.newBuilder(replica.adminUrl().resolve(path)).timeout(timeout);
       if (authorization != null) request.header("Authorization", authorization);
       var response =
           http.sendAsync(request.build(), BodyHandlers.ofByteArray())

@@ -7,14 +7,17 @@ import java.util.function.Supplier;
 
 /** The meters of one process. Its parts write to them, and the admin port reads them. */
 public final class Meters {
-  /** All of them at one moment. */
+  private static final int BUSIEST_PROJECTS = 16;
+
+  /** All of them at one moment. The busiest projects are looked for only if they are wanted. */
   public record Snapshot(
       List<Usage> limits,
       List<Refusals.Refused> refused,
       Histogram.Snapshot acknowledgement,
       Histogram.Snapshot delivery,
       RevocationMeters revocations,
-      PresenceMeters presence) {}
+      PresenceMeters presence,
+      Supplier<List<ProjectUsage>> busiestProjects) {}
 
   public final Refusals refusals = new Refusals();
   public final RevocationMeters revocations = new RevocationMeters();
@@ -58,6 +61,7 @@ public final class Meters {
         acknowledgement.snapshot(),
         delivery.snapshot(),
         revocations,
-        presence);
+        presence,
+        () -> usage.first(BUSIEST_PROJECTS, ProjectUsage.BUSIEST_FIRST, _ -> true, nowNanos));
   }
 }

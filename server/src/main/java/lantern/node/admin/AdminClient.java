@@ -12,12 +12,16 @@ import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import lantern.base.cluster.Region;
 import lantern.base.config.Config;
 import lantern.base.config.Notation;
@@ -30,6 +34,11 @@ public final class AdminClient implements AutoCloseable {
   private static final long TIMEOUT_MILLIS = 3000;
   private static final long TIMEOUT_MAX_MILLIS = 15_000;
   private static final int ANSWER_MAX_BYTES = 1 << 20;
+  private static final String NOT_LANTERN =
+      "what answers at its admin address is not Lantern's admin port";
+
+  /** A call to such an address would reach the caller's own machine. */
+  private static final Pattern ANY_HOST = Pattern.compile("(0\\.0\\.0\\.0|\\[[0:]+]):");
 
   private final Supplier<Config> config;
   private final Duration timeout;
@@ -66,6 +75,48 @@ public final class AdminClient implements AutoCloseable {
 
   public RegionView view(Region region, Optional<String> token) {
     return ask(region, token).join();
+  }
+
+  /** Of every listed replica, and of every gateway that one of them serves, by their names. */
+  Map<String, String> adminAddresses(Optional<String> token) {
+    var addresses = new LinkedHashMap<String, String>();
+    config
+        .get()
+        .replicas()
+        .forEach(it -> addresses.put(it.id().name(), Notation.hostAndPort(it.admin())));
+    view(token).regions().stream()
+        .flatMap(region -> region.gateways().stream())
+        .forEach(it -> addresses.put(it.state().gateway(), it.state().gateway()));
+    return addresses;
+  }
+
+  /**
+   * Gives one process's answer to {@code take}, on any thread. The result says why there was none.
+   */
+  <T> CompletableFuture<Optional<String>> get(
+      String address, String path, Optional<String> token, Class<T> type, Consumer<T> take) {
+    if (ANY_HOST.matcher(address).lookingAt()) {
+      return CompletableFuture.completedFuture(
+          Optional.of("cannot be asked; start it with an --admin address that others can reach"));
+    }
+    return CompletableFuture.completedFuture(address)
+        .thenCompose(at -> send(request(at, path, token)))
+        .thenApply(reply -> read(reply, type, take))
+        .exceptionally(failure -> Optional.of(explain(failure)));
+  }
+
+  private static <T> Optional<String> read(
+      HttpResponse<byte[]> reply, Class<T> type, Consumer<T> take) {
+    try {
+      if (reply.statusCode() == 404)
+        return Optional.of("runs a release before 0.6.0, which cannot say");
+      if (reply.statusCode() != 200)
+        return Optional.of(Json.read(reply.body(), AdminError.class).message());
+      take.accept(Json.read(reply.body(), type));
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(NOT_LANTERN);
+    }
   }
 
   /** Offers the change once to each replica of the region. Gives the reasons for any refusals. */
@@ -133,7 +184,7 @@ public final class AdminClient implements AutoCloseable {
       if (id.equals(state.replica())) return new Answer(id, state, null);
       return new Answer(id, null, "another replica answers at its admin address; check the config");
     } catch (IOException e) {
-      return new Answer(id, null, "what answers at its admin address is not Lantern's admin port");
+      return new Answer(id, null, NOT_LANTERN);
     }
   }
 
@@ -162,7 +213,11 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private HttpRequest.Builder request(Config.Replica replica, String path, Optional<String> token) {
-    var url = URI.create("http://" + Notation.hostAndPort(replica.admin()) + path);
+    return request(Notation.hostAndPort(replica.admin()), path, token);
+  }
+
+  private HttpRequest.Builder request(String address, String path, Optional<String> token) {
+    var url = URI.create("http://" + address + path);
     var request = HttpRequest.newBuilder(url).timeout(timeout);
     token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));
     return request;

@@ -1,4 +1,4 @@
 package lantern.node.admin;
 
 /** The body of an error, in the same shape as on the client port. */
-record AdminError(String error, String message) {}
+public record AdminError(String error, String message) {}

@@ -23,11 +23,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import lantern.base.cluster.Region;
 import lantern.base.config.LiveConfig;
 import lantern.base.meter.Histogram;
 import lantern.base.meter.Meters;
+import lantern.base.meter.ProjectUsage;
 import lantern.edge.port.PortReport;
 import lantern.node.admin.Reading.Lag;
 import lantern.slices.consume.UpstreamReport;
@@ -128,6 +132,7 @@ public final class Exposition {
       refused.put(Labels.of("project", one.project(), "limit", one.limit()), one.count());
     }
     counter("project_refusals", "For the projects refused most in the last minute.", refused);
+    projects(meters.busiestProjects().get());
     histogram(
         "ack_seconds", "From reading a publish to acknowledging it.", meters.acknowledgement());
     histogram("delivery_seconds", "From an event's arrival here to its write.", meters.delivery());
@@ -150,6 +155,31 @@ public final class Exposition {
             "result",
             Map.of("taken", presence.notesTaken.sum(), "failed", presence.notesFailed.sum())));
     counter("presence_rosters", "Rosters written to members.", presence.rosters.sum());
+  }
+
+  private void projects(List<ProjectUsage> busiest) {
+    Function<ToLongFunction<ProjectUsage>, Map<Labels, Long>> each =
+        value ->
+            by(
+                "project",
+                busiest.stream()
+                    .collect(Collectors.toMap(ProjectUsage::project, value::applyAsLong)));
+    counter(
+        "project_published",
+        "Events stored, for the busiest projects.",
+        each.apply(ProjectUsage::published));
+    counter(
+        "project_published_bytes",
+        "The data of those events.",
+        each.apply(ProjectUsage::publishedBytes));
+    counter(
+        "project_delivered",
+        "Events written to their subscribers.",
+        each.apply(ProjectUsage::delivered));
+    counter(
+        "project_socket_seconds",
+        "Their viewers' time connected.",
+        each.apply(ProjectUsage::socketSeconds));
   }
 
   static Map<Labels, Double> byHome(List<Lag> lags, ToDoubleFunction<Lag> value) {

@@ -10,10 +10,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import lantern.base.access.Origins;
 import lantern.base.access.Security;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.LiveConfig;
+import lantern.base.config.Notation;
 import lantern.base.meter.Meters;
 import lantern.base.meter.Usage;
 import lantern.base.topic.Freshness;
@@ -44,10 +46,19 @@ public final class GatewayAdmin {
       Supplier<CompletableFuture<UpstreamReport>> upstream) {}
 
   private final Parts parts;
+  private final SupportRoutes support;
   private final long startedNanos = System.nanoTime();
 
   public GatewayAdmin(Parts parts) {
     this.parts = parts;
+    this.support =
+        new SupportRoutes(
+            parts.name,
+            parts.region,
+            parts.security.access(),
+            () -> Origins.of(parts.config.get(), Notation.address(parts.name)),
+            parts.desk,
+            parts.meters.usage);
   }
 
   public Admin listen(InetSocketAddress bind) throws IOException {
@@ -92,7 +103,7 @@ public final class GatewayAdmin {
           case "GET /readyz" -> AdminReply.readiness(parts.notReady.get());
           case "GET /metrics" -> metrics(upstream());
           case "GET /v1/state" -> AdminReply.json(200, state(upstream()));
-          default -> null;
+          default -> support.route(method, path, exchange).orElse(null);
         });
   }
 

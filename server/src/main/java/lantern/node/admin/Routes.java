@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import lantern.base.access.Origins;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.LiveConfig;
 import lantern.node.replica.Controls;
@@ -22,10 +23,15 @@ final class Routes implements Guard.Router {
   private static final AdminReply NOT_FROM_TOOL =
       AdminReply.error(403, "forbidden", "send application/json, and not from a web page");
 
+  private interface Gathering {
+    AdminReply reply() throws ReplicaProbe.Stuck;
+  }
+
   private final LiveConfig config;
   private final ReplicaId self;
   private final Controls controls;
   private final ReplicaProbe probe;
+  private final SupportRoutes support;
   private final Semaphore views = new Semaphore(VIEWS_MAX_AT_ONCE);
 
   /** Made on first use: most replicas are never asked, and it takes time to start. */
@@ -36,6 +42,15 @@ final class Routes implements Guard.Router {
     this.self = parts.self();
     this.controls = parts.controls();
     this.probe = new ReplicaProbe(parts);
+    var listed = config.get().replica(self);
+    this.support =
+        new SupportRoutes(
+            self.name(),
+            listed.region(),
+            parts.security().access(),
+            () -> Origins.of(config.get(), listed.admin()),
+            parts.desk(),
+            parts.meters().usage);
   }
 
   @Override
@@ -46,6 +61,9 @@ final class Routes implements Guard.Router {
   @Override
   public Optional<AdminReply> route(String method, String path, HttpExchange exchange)
       throws IOException, ReplicaProbe.Stuck {
+    var forSupport = support.route(method, path, exchange);
+    if (forSupport.isPresent()) return forSupport;
+    var token = Guard.bearer(exchange.getRequestHeaders());
     return Optional.ofNullable(
         switch (method + " " + path) {
           case "GET /healthz" -> health();
@@ -63,7 +81,17 @@ final class Routes implements Guard.Router {
                   .orElse(AdminReply.text(200, "ok"));
           case "GET /metrics" -> Metrics.of(probe.read());
           case "GET /v1/state" -> AdminReply.json(200, probe.read().state());
-          case "GET /v1/cluster" -> cluster(Guard.bearer(exchange.getRequestHeaders()));
+          case "GET /v1/cluster" -> askingAll(() -> AdminReply.json(200, client().view(token)));
+          case "GET /v1/cluster/connections" ->
+              askingAll(
+                  () ->
+                      support.reply(
+                          url -> new ClusterInquiry(client(), token).connections(url), exchange));
+          case "GET /v1/cluster/usage" ->
+              askingAll(
+                  () ->
+                      support.reply(
+                          url -> new ClusterInquiry(client(), token).usage(url), exchange));
           case "POST /v1/members" -> isFromTool(exchange) ? change(exchange) : NOT_FROM_TOOL;
           case "POST /v1/upgrade" -> isFromTool(exchange) ? finishUpgrade() : NOT_FROM_TOOL;
           case "POST /v1/config" -> isFromTool(exchange) ? apply(exchange) : NOT_FROM_TOOL;
@@ -76,11 +104,11 @@ final class Routes implements Guard.Router {
     return AdminReply.text(200, "ok");
   }
 
-  private AdminReply cluster(Optional<String> token) {
+  private AdminReply askingAll(Gathering gathering) throws ReplicaProbe.Stuck {
     if (!views.tryAcquire())
       return AdminReply.error(429, "overloaded", "too many views at once; retry");
     try {
-      return AdminReply.json(200, client().view(token));
+      return gathering.reply();
     } finally {
       views.release();
     }

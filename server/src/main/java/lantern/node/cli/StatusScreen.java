@@ -1,6 +1,7 @@
 package lantern.node.cli;
 
 import static java.util.stream.Collectors.joining;
+import static lantern.node.cli.Terminal.table;
 
 import java.util.List;
 import java.util.Locale;
@@ -184,17 +185,5 @@ final class StatusScreen {
 
   private static List<String> row(String first, Stream<String> rest) {
     return Stream.concat(Stream.of(first), rest).toList();
-  }
-
-  private static String table(List<String> header, Stream<List<String>> body) {
-    List<List<String>> rows = Stream.concat(Stream.of(header), body).toList();
-    String format =
-        IntStream.range(0, header.size())
-            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(1))
-            .mapToObj(width -> "%-" + width + "s")
-            .collect(joining("   "));
-    return rows.stream()
-        .map(row -> Terminal.oneLine(format.formatted(row.toArray()).stripTrailing()))
-        .collect(joining("\n"));
   }
 }

@@ -1,6 +1,11 @@
 package lantern.node.cli;
 
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Keeps text that came from elsewhere from forging a line or steering a terminal. */
 final class Terminal {
@@ -13,5 +18,17 @@ final class Terminal {
     return UNPRINTABLE
         .matcher(text)
         .replaceAll(found -> "\\\\u%04x".formatted((int) found.group().charAt(0)));
+  }
+
+  static String table(List<String> header, Stream<List<String>> body) {
+    List<List<String>> rows = Stream.concat(Stream.of(header), body).toList();
+    String format =
+        IntStream.range(0, header.size())
+            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(1))
+            .mapToObj(width -> "%-" + width + "s")
+            .collect(joining("   "));
+    return rows.stream()
+        .map(row -> Terminal.oneLine(format.formatted(row.toArray()).stripTrailing()))
+        .collect(joining("\n"));
   }
 }

@@ -1,0 +1,148 @@
+package lantern.node.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import lantern.base.config.ConfigException;
+import lantern.base.config.Notation;
+import lantern.node.admin.AdminError;
+import lantern.node.admin.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "history",
+    description = {
+      "Print a topic's last events with their times, one JSON object a line.",
+      Credentials.HELP
+    },
+    footer = {"%nFor example:", "  lantern history lisbon/acme/roadmap --since 5m"})
+final class HistoryCommand implements Callable<Integer> {
+  private static final int DEFAULT_LAST = 20;
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** A replica accepts numbers and names of any length. */
+  private static final JsonFactory PAGES =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .build())
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .build();
+
+  @Parameters(paramLabel = "TOPIC", description = "Such as lisbon/acme/roadmap.")
+  private String topic = "";
+
+  @Option(
+      names = "--last",
+      paramLabel = "N",
+      description = "How many, up to 1000. Default: 20, or all with --since.")
+  private @Nullable Integer last;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description =
+          "Only those stored since then: a time such as 2027-01-08T10:02:00Z, or how long ago, such as 5m.")
+  private @Nullable String since;
+
+  @Mixin private ClientOptions client = new ClientOptions();
+
+  // JSON is UTF-8 whatever the locale says.
+  private final PrintStream out = new PrintStream(System.out, true, UTF_8);
+
+  @Override
+  public Integer call() throws GeneralSecurityException, IOException, InterruptedException {
+    String start = since == null ? "" : "&since=" + URLEncoder.encode(asTime(since), UTF_8);
+    if (last != null || since == null) start += "&last=" + requireNonNullElse(last, DEFAULT_LAST);
+    try (HttpClient http = client.http()) {
+      var page = print(fetch(http, start));
+      if (page.containsKey("truncated"))
+        System.err.println(
+            "lantern: earlier events have expired, or the topic was reset after them");
+      long head = Long.parseLong(page.getOrDefault("head", "0"));
+      if (head == 0) System.err.println("lantern: nothing has been published to this topic");
+      while (page.get("cursor") instanceof String cursor
+          && Long.parseLong(cursor.substring(cursor.indexOf('-') + 1)) < head
+          && !System.out.checkError()) {
+        page = print(fetch(http, "&cursor=" + URLEncoder.encode(cursor, UTF_8)));
+      }
+    }
+    return 0;
+  }
+
+  private static String asTime(String text) {
+    if (!text.matches("[0-9.]+[a-z]+")) return text;
+    try {
+      return Instant.now().minus(Notation.duration(text)).toString();
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--since: " + e.getMessage());
+    }
+  }
+
+  /** From the first replica that can answer. */
+  private String fetch(HttpClient http, String start) throws IOException, InterruptedException {
+    String failure = "";
+    for (String url : client.urls()) {
+      var page =
+          URI.create(
+              url + "/v1/history?limit=1000&topic=" + URLEncoder.encode(topic, UTF_8) + start);
+      var request = HttpRequest.newBuilder(page).timeout(TIMEOUT);
+      Credentials.given().ifPresent(jwt -> request.header("Authorization", "Bearer " + jwt));
+      try {
+        var reply = http.send(request.build(), BodyHandlers.ofByteArray());
+        if (reply.statusCode() == 200) return new String(reply.body(), UTF_8);
+        var error = Json.read(reply.body(), AdminError.class);
+        failure =
+            reply.statusCode() == 404
+                ? url + " is not a client port"
+                : error.error() + ": " + error.message();
+      } catch (IOException e) {
+        failure = "cannot read " + url + ": " + e;
+      }
+    }
+    throw new IOException(Terminal.oneLine(failure));
+  }
+
+  /** Prints a page's events byte for byte, and returns its other fields. */
+  private Map<String, String> print(String page) throws IOException {
+    var fields = new HashMap<String, String>();
+    try (JsonParser json = PAGES.createParser(page.toCharArray())) {
+      json.nextToken();
+      while (json.nextFieldName() instanceof String name) {
+        if (json.nextToken() != JsonToken.START_ARRAY || !name.equals("events")) {
+          fields.put(name, json.skipChildren().getText());
+          continue;
+        }
+        while (json.nextToken() == JsonToken.START_OBJECT) {
+          int from = (int) json.currentTokenLocation().getCharOffset();
+          int to = (int) json.skipChildren().currentLocation().getCharOffset();
+          out.println(Terminal.oneLine(page.substring(from, to)));
+        }
+      }
+    }
+    return fields;
+  }
+}

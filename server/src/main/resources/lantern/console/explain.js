@@ -1,0 +1,126 @@
+// Says what became of one event for one user, from what the user's connections were sent.
+
+import { duration, moment } from './format.js';
+
+/** @import { Connection, Followed, StoredEvent, TopicView } from './api.js' */
+/** @typedef {{tone: string, label: string, why: string}} Fate */
+/** @typedef {Followed & {connection: Connection, first: number, last: number}} Stretch */
+
+/** @param {string} cursor */
+export const seqOf = (cursor) => Number(cursor.split('-')[1]);
+
+/** @type {Record<string, string>} */
+const ENDINGS = {
+  token_expired: 'its token expired',
+  revoked: 'its token was revoked',
+};
+
+/** @type {Record<string, string>} */
+export const RESETS = {
+  expired: 'the events after its cursor had expired',
+  requested: 'a publisher reset the topic',
+  unknown_cursor: "its cursor was not from this topic's history",
+};
+
+/** @param {Connection} connection */
+export const endingOf = ({ reason, message }) => ENDINGS[reason ?? ''] ?? message;
+
+/** @type {(event: StoredEvent, topic: TopicView, connections: Connection[]) => Fate} */
+export function explain(event, { topic, epoch }, connections) {
+  const stretches = connections
+    .flatMap((connection) =>
+      [...connection.earlier_topics, ...connection.topics]
+        .filter((followed) => followed.topic === topic)
+        .map((followed) => {
+          // Numbers of another epoch say nothing of these events.
+          const place = (/** @type {string} */ at) => (at.startsWith(`${epoch}-`) ? seqOf(at) : 0);
+          return {
+            ...followed,
+            connection,
+            first: place(followed.from) + 1,
+            last: place(followed.cursor),
+          };
+        }),
+    )
+    .sort((a, b) => a.asked_at.localeCompare(b.asked_at));
+  const short = stretches.filter(({ last }) => last < event.seq);
+  return (
+    sent(event.seq, stretches) ??
+    waiting(short) ??
+    skipped(event.seq, short) ?? {
+      tone: 'bad',
+      label: 'not sent',
+      why: `${absence(event, topic, connections, short)} ${comeback(event, stretches)}`.trim(),
+    }
+  );
+}
+
+/** @type {(seq: number, stretches: Stretch[]) => Fate | undefined} */
+function sent(seq, stretches) {
+  const stretch = stretches.findLast(({ first, last }) => first <= seq && seq <= last);
+  if (!stretch) return undefined;
+  const { process, opened_at, stalled } = stretch.connection;
+  const where = `${process}, on the connection of ${moment(opened_at)}`;
+  if (stretch.watch && seq < stretch.last) {
+    return { tone: 'good', label: 'watched', why: `This or a newer value was sent by ${where}.` };
+  }
+  if (!stalled) return { tone: 'good', label: 'sent', why: `By ${where}.` };
+  return { tone: 'warn', label: 'sent', why: `By ${where}, but the client stopped reading.` };
+}
+
+/** @type {(short: Stretch[]) => Fate | undefined} */
+function waiting(short) {
+  const open = short.findLast(({ left_at, connection }) => !left_at && !connection.ended_at);
+  return open && { tone: 'warn', label: 'not yet', why: delay(open) || 'It is on its way.' };
+}
+
+/** @param {Stretch} stretch */
+function delay({ topic, lag_ms, connection: { stalled, notices, region } }) {
+  if (stalled) return 'The client stopped reading.';
+  const home = topic.split('/')[0];
+  const status = notices.findLast((notice) => notice.home === home);
+  if (!status || status.code === 'live') return '';
+  const trouble =
+    status.code === 'cut_off' ? `${region} was cut off from` : `it was ${duration(lag_ms)} behind`;
+  return `The client was told at ${moment(status.time)} that ${trouble} ${home}.`;
+}
+
+/** @type {(seq: number, short: Stretch[]) => Fate | undefined} */
+function skipped(seq, short) {
+  const reset = short
+    .flatMap(({ topic, connection }) => connection.notices.filter((one) => one.topic === topic))
+    .find(({ cursor }) => cursor && seq <= seqOf(cursor));
+  if (!reset) return undefined;
+  const why = `The client was told to reload at ${moment(reset.time)}: ${RESETS[reset.code]}.`;
+  return { tone: 'warn', label: 'reset', why };
+}
+
+/** @type {(event: StoredEvent, topic: string, connections: Connection[], short: Stretch[]) => string} */
+function absence({ time }, topic, connections, short) {
+  if (!time) return 'No connection on record was sent it.';
+  const isOpenThen = (/** @type {Connection} */ { opened_at, ended_at }) =>
+    opened_at <= time && time <= (ended_at ?? time);
+  const refusal = connections
+    .filter(isOpenThen)
+    .flatMap(({ notices }) => notices)
+    .findLast((notice) => notice.type === 'error' && notice.topic === topic);
+  const before = short.at(-1);
+  if (refusal && refusal.time >= (before?.asked_at ?? '')) {
+    return `The topic was refused at ${moment(refusal.time)}: ${refusal.message}.`;
+  }
+  if (before?.left_at) return `The client left the topic at ${moment(before.left_at)}.`;
+  if (before?.connection.ended_at) {
+    const { connection } = before;
+    return `${delay(before)} The connection ended at ${moment(before.connection.ended_at)}: ${endingOf(connection)}.`;
+  }
+  return connections.some(isOpenThen)
+    ? 'The user was connected, with no subscription to this topic on record.'
+    : 'No connection of this user is on record for that time.';
+}
+
+/** @type {(event: StoredEvent, stretches: Stretch[]) => string} */
+function comeback({ seq }, stretches) {
+  const later = stretches.find(({ first }) => first > seq);
+  if (!later) return '';
+  return `The client subscribed at ${moment(later.asked_at)}, but only to what follows #${later.first - 1}.`;
+}

@@ -1,0 +1,61 @@
+package lantern.storage.index;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
+import lantern.base.topic.Topics;
+import lantern.edge.delivery.HistorySearch;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EventTimesTest {
+  private static final Topic BOARD = IndexRig.topic("board");
+
+  @AutoClose private final IndexRig rig;
+
+  EventTimesTest(@TempDir Path folder) {
+    rig = new IndexRig(folder);
+  }
+
+  @Test
+  void eachEventHasItsBatchsTimeAlsoAfterARestart() {
+    for (long millis : new long[] {TopicEvent.NO_TIME, 1, 1_800_000_000_000L}) publishAt(millis);
+    rig.restart();
+
+    var page = (Topics.Page.Events) rig.ask(fromTheFirst().wantingTimes()).join();
+    assertEquals(
+        List.of(0L, 1L, 1_800_000_000_000L),
+        page.events().stream().map(TopicEvent::timeMillis).toList());
+  }
+
+  @Test
+  void aSearchFindsTheFirstEventSinceAnyTimeAndSaysIfEarlierOnesAreGone() {
+    for (int seq = 1; seq <= 40; seq++) {
+      publishAt(10L * seq);
+      if (seq == 13) rig.expireAll();
+    }
+    for (int since = 0; since <= 420; since += 5) {
+      int afterSeq = Math.clamp((since - 1) / 10, 13, 40);
+      assertEquals(
+          Optional.of(new HistorySearch.Found(afterSeq, afterSeq == 13)),
+          HistorySearch.find(rig.topics(), fromTheFirst(), 40, since, Thread::startVirtualThread)
+              .join(),
+          "since " + since);
+    }
+  }
+
+  private void publishAt(long millis) {
+    rig.index().timeBatchesBy(() -> millis);
+    rig.publish(BOARD, "1");
+  }
+
+  private Topics.Read fromTheFirst() {
+    return new Topics.Read(BOARD, new Cursor(rig.epoch, 0), 100, 1 << 20, false);
+  }
+}
