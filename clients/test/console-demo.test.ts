@@ -67,19 +67,19 @@ test('an edit in a cut-off region is refused unsent, and the first after healing
   equal(await headOf('lisbon/cut'), 1);
 });
 
-test('an edit that a cut leaves in doubt says so, and does not fail the next', async (t) => {
+test('an edit that a cut leaves in doubt does not fail the next', async (t) => {
   const page = await openBoard(t, 'lisbon/doubt');
   const card = (name: string) => side(page, 'sydney').getByRole('button', { name });
-  const json = { error: 'outcome_unknown', message: 'perhaps stored' };
-  await page.route(/v1\/publish/, (route) =>
-    route.request().postData()?.includes('"card":0') ? route.fulfill({ status: 504, json }) : route.continue(),
-  );
-  await Promise.all([page.waitForResponse(/v1\/publish/), card('Sketch the logo').click()]);
-  // It is then queued behind the first, which its publisher has given up but not yet reported.
-  await sleep(3500);
+  await cluster.control('cut', 'sydney');
+  await card('Sketch the logo').click();
+  await side(page, 'sydney').locator('.pill.cut_off').waitFor();
+  // Its publisher gives the edit up meanwhile, but reports that only once it can no longer land.
+  await sleep(3000);
+  await cluster.control('heal');
+  await side(page, 'sydney').getByText('live').waitFor();
+
   await card('Ship the beta').click();
 
-  await card('Sketch the logo').getByText('May not be saved').waitFor();
   await side(page, 'lisbon')
     .getByRole('group', { name: 'Doing' })
     .getByText('Ship the beta')

@@ -263,8 +263,9 @@ test('a dead region is named in view, draws no arrows, and its refusals clear', 
   equal(await page.locator('.arrow').count(), 0);
 
   const moved = card(page, 'sydney', 'To do', 'Sketch the logo');
+  await side(page, 'sydney').getByText('cut off').waitFor();
   await moved.click();
-  await moved.getByRole('alert').getByText('May not be saved: no home').waitFor();
+  await moved.getByRole('alert').getByText('Not saved: cut off from lisbon').waitFor();
   equal(await page.getByRole('alert').count(), 1);
   await moved.getByRole('alert').waitFor({ state: 'detached' });
 

@@ -15,23 +15,36 @@ let cluster: Cluster;
 let backend: string;
 let staff: string;
 before(async () => {
-  cluster = await Cluster.start('--regions', 'lisbon,sydney', '--replicas', '1', '--gateways', '1', '--auth');
+  cluster = await Cluster.start(
+    '--regions',
+    'lisbon,sydney',
+    '--replicas',
+    '1',
+    '--gateways',
+    '1',
+    '--auth',
+  );
   backend = cluster.token(3600);
   staff = tokenOf(cluster, { admin: true, subscribe: ['*'] });
 });
 after(() => cluster.stop());
 
-const at = (id: string) => cluster.replicas.find((one) => one.id === id) ?? { client: '', admin: '' };
+const at = (id: string) =>
+  cluster.replicas.find((one) => one.id === id) ?? { client: '', admin: '' };
 const user = (sub: string, lantern: object) => tokenOf(cluster, lantern, { sub, iat: undefined });
 const subscribe = (topic: string, cursor?: string) => ({ type: 'subscribe', topic, cursor });
 
 async function call(url: string, token: string, sent?: object) {
   const headers = { authorization: `Bearer ${token}` };
-  const reply = await fetch(url, { headers, ...(sent && { method: 'POST', body: JSON.stringify(sent) }) });
+  const reply = await fetch(url, {
+    headers,
+    ...(sent && { method: 'POST', body: JSON.stringify(sent) }),
+  });
   return { status: reply.status, ...(await reply.json()) };
 }
 
-const publish = (body: object, token = backend) => call(`${at('lisbon-1').client}/v1/publish`, token, body);
+const publish = (body: object, token = backend) =>
+  call(`${at('lisbon-1').client}/v1/publish`, token, body);
 const admin = (path: string, query: Record<string, string>, token = staff, id = 'lisbon-1') =>
   call(`${at(id).admin}/v1/${path}?${new URLSearchParams(query)}`, token);
 
@@ -50,11 +63,16 @@ async function command(...words: string[]) {
     LANTERN_CONFIG: join(cluster.folder, 'dev', 'lisbon.yaml'),
   };
   let printed = '';
-  await until(`lantern ${words[0]} succeeds`, () =>
-      new Promise((resolve) => execFile(LAUNCHER, words, { env }, (failure, out) => {
+  await until(
+    `lantern ${words[0]} succeeds`,
+    () =>
+      new Promise((resolve) =>
+        execFile(LAUNCHER, words, { env }, (failure, out) => {
           printed = out;
           resolve(!failure);
-        })));
+        }),
+      ),
+  );
   return printed;
 }
 
@@ -70,11 +88,16 @@ test('history gives the same times everywhere, searches them, and names the olde
   const topic = 'lisbon/times/a';
   const began = Date.now();
   for (const data of [1, 2, 3]) await store({ topic, data });
-  const history = (id: string, query: string) => call(`${at(id).client}/v1/history?topic=${topic}&${query}`, backend);
-  await until('it has arrived', async () => (await history('sydney-gateway-1', 'cursor=0')).events?.length === 3);
+  const history = (id: string, query: string) =>
+    call(`${at(id).client}/v1/history?topic=${topic}&${query}`, backend);
+  await until(
+    'it has arrived',
+    async () => (await history('sydney-gateway-1', 'cursor=0')).events?.length === 3,
+  );
 
   const { events } = await history('lisbon-1', 'cursor=0');
-  for (const { time } of events) ok(began <= Date.parse(time) && Date.parse(time) <= Date.now(), time);
+  for (const { time } of events)
+    ok(began <= Date.parse(time) && Date.parse(time) <= Date.now(), time);
   for (const id of ['sydney-1', 'sydney-gateway-1']) {
     deepEqual((await history(id, 'since=0')).events, events);
     deepEqual((await history(id, `since=${events[1].time}`)).events, events.slice(1));
@@ -88,7 +111,11 @@ test('history gives the same times everywhere, searches them, and names the olde
   await store({ topic, reset: true });
   const exact = `{"n":9007199254740993,"x":1.10,"${'k'.repeat(60_000)}":"é"}`;
   const body = `{"topic":"${topic}","data":${exact}}`;
-  await fetch(`${at('lisbon-1').client}/v1/publish`, { method: 'POST', headers: { authorization: `Bearer ${backend}` }, body });
+  await fetch(`${at('lisbon-1').client}/v1/publish`, {
+    method: 'POST',
+    headers: { authorization: `Bearer ${backend}` },
+    body,
+  });
   for (const cursor of ['0', 'a-1']) {
     const gone = await history('lisbon-1', `cursor=${cursor}`);
     equal(gone.status, 410);
@@ -96,23 +123,44 @@ test('history gives the same times everywhere, searches them, and names the olde
   }
   const rest = await history('lisbon-1', 'since=0');
   equal(rest.truncated, true);
-  equal(await command('history', topic, '--since', '1h'), `{"seq":5,"data":${exact},"time":"${rest.events[0].time}"}\n`);
+  equal(
+    await command('history', topic, '--since', '1h'),
+    `{"seq":5,"data":${exact},"time":"${rest.events[0].time}"}\n`,
+  );
 });
 
 test('a support engineer finds out in the console why a user missed an edit', async (t) => {
   const topic = 'lisbon/acme/roadmap';
   const grant = { subscribe: [topic, 'lisbon/acme/chat'] };
   const alice = user('alice', grant);
-  const first = new RawSocket(t, at('sydney-gateway-1').client, alice, subscribe(topic), subscribe('lisbon/acme/chat'));
+  const first = new RawSocket(
+    t,
+    at('sydney-gateway-1').client,
+    alice,
+    subscribe(topic),
+    subscribe('lisbon/acme/chat'),
+  );
   await until('she has subscribed', () => first.all('subscribed').length === 2);
   await store({ topic, data: { card: 7, column: 'doing' } });
   await until('she has the first edit', () => first.all('event').length);
-  first.send({ type: 'auth', token: tokenOf(cluster, grant, { sub: 'alice', iat: undefined, exp: Date.now() / 1000 + 1 }) });
+  first.send({
+    type: 'auth',
+    token: tokenOf(cluster, grant, { sub: 'alice', iat: undefined, exp: Date.now() / 1000 + 1 }),
+  });
   await until('her token has run out', () => first.closedWith);
   await store({ topic, data: { card: 7, column: 'done' } });
-  await until('Sydney has the edit', async () => (await admin('topic', { topic }, staff, 'sydney-1')).head === 2);
+  await until(
+    'Sydney has the edit',
+    async () => (await admin('topic', { topic }, staff, 'sydney-1')).head === 2,
+  );
   // Her page comes back without its cursor.
-  const second = new RawSocket(t, at('sydney-1').client, alice, subscribe(topic), subscribe('lisbon/acme/payroll'));
+  const second = new RawSocket(
+    t,
+    at('sydney-1').client,
+    alice,
+    subscribe(topic),
+    subscribe('lisbon/acme/payroll'),
+  );
   await until('she is back', () => second.all('error').length);
   await store({ topic, data: { card: 8, column: 'doing' } });
   await store({ topic: 'lisbon/acme/payroll', data: 1 });
@@ -125,9 +173,16 @@ test('a support engineer finds out in the console why a user missed an edit', as
   await page.getByText('1 open, 1 ended lately').waitFor();
   await page.getByRole('link', { name: topic }).first().click();
 
-  const event = (seq: number) => page.getByRole('region', { name: 'Events' }).getByRole('row', { name: new RegExp(`^#${seq} `) }).innerText();
+  const event = (seq: number) =>
+    page
+      .getByRole('region', { name: 'Events' })
+      .getByRole('row', { name: new RegExp(`^#${seq} `) })
+      .innerText();
   match(await event(1), /\bsent\s+By 127\.0\.0\.1:/);
-  match(await event(2), /"done".*not sent\s+The connection ended at .*: its token expired\. The client subscribed at .*, but only to what follows #2\./s);
+  match(
+    await event(2),
+    /"done".*not sent\s+The connection ended at .*: its token expired\. The client subscribed at .*, but only to what follows #2\./s,
+  );
   match(await event(3), /\bsent\s+By sydney-1/);
   if (process.env.SHOTS) await page.screenshot({ path: '/tmp/support/user.png', fullPage: true });
 
@@ -140,13 +195,21 @@ test('a support engineer finds out in the console why a user missed an edit', as
   match(await event(1), /The topic was refused at .*subscribe patterns do not cover/);
 
   const story = await command('who', '--sub', 'alice', '--topic', topic);
-  match(story, /^alice: open, websocket on sydney-1.*after \w+-2, and was sent up to \w+-3.*^alice: ended.*after \w+-0, and was sent up to \w+-1;.*ended \(token_expired\)/ms);
+  match(
+    story,
+    /^alice: open, websocket on sydney-1.*after \w+-2, and was sent up to \w+-3.*^alice: ended.*after \w+-0, and was sent up to \w+-1;.*ended \(token_expired\)/ms,
+  );
   doesNotMatch(story, /chat/);
 });
 
 test('a reset, a topic that was left and a cut are each named as the cause', async (t) => {
   const topic = 'lisbon/causes/a';
-  const bob = new RawSocket(t, at('sydney-1').client, user('bob', { subscribe: ['*'] }), subscribe(topic));
+  const bob = new RawSocket(
+    t,
+    at('sydney-1').client,
+    user('bob', { subscribe: ['*'] }),
+    subscribe(topic),
+  );
   const hears = (type: string, count = 1) => until(type, () => bob.all(type).length === count);
   await hears('subscribed');
   await store({ topic, data: 1 });
@@ -163,7 +226,10 @@ test('a reset, a topic that was left and a cut are each named as the cause', asy
   await shows(/^#1 .* sent By sydney-1/);
   await shows(/^#2 .*The client left the topic at/);
 
-  await until('Sydney has it', async () => (await admin('topic', { topic }, staff, 'sydney-1')).head === 2);
+  await until(
+    'Sydney has it',
+    async () => (await admin('topic', { topic }, staff, 'sydney-1')).head === 2,
+  );
   bob.send(subscribe(topic, 'a-1'));
   await hears('reset');
   await shows(/^#2 .*told to reload at .*cursor was not from this topic's history/);
@@ -171,7 +237,10 @@ test('a reset, a topic that was left and a cut are each named as the cause', asy
   await cluster.control('cut', 'sydney');
   t.after(async () => {
     await cluster.control('heal');
-    await page.locator('header .pill.good').waitFor().catch(() => {});
+    await page
+      .locator('header .pill.good')
+      .waitFor()
+      .catch(() => {});
   });
   await until('he is told', () => bob.all('status').at(-1).state === 'cut_off');
   await store({ topic, data: 3 });
@@ -180,13 +249,21 @@ test('a reset, a topic that was left and a cut are each named as the cause', asy
 
 test("users' names, topics and data stay text, and only an admin sees them", async (t) => {
   const [sub, topic] = [`${MARKUP}\n\u001b[31m`, `lisbon/${MARKUP}/a`];
-  const socket = new RawSocket(t, at('lisbon-gateway-1').client, user(sub, { subscribe: ['*'] }), subscribe(topic));
+  const socket = new RawSocket(
+    t,
+    at('lisbon-gateway-1').client,
+    user(sub, { subscribe: ['*'] }),
+    subscribe(topic),
+  );
   await until('it has subscribed', () => socket.all('subscribed').length);
   await store({ topic, data: MARKUP });
   socket.socket.close(1001);
   await until('it has ended', () => socket.closedWith);
 
-  const page = await openConsole(t, `${at('lisbon-1').admin}/#support?${new URLSearchParams({ topic })}`);
+  const page = await openConsole(
+    t,
+    `${at('lisbon-1').admin}/#support?${new URLSearchParams({ topic })}`,
+  );
   await page.locator('code').getByText(MARKUP).waitFor();
   await page.locator('h3').getByRole('link', { name: MARKUP }).waitFor();
   await page.getByText('the client closed it with code 1001').waitFor();
@@ -209,48 +286,86 @@ test("users' names, topics and data stay text, and only an admin sees them", asy
 
 test('usage adds up over replicas and gateways, in pages, by command and in Prometheus', async (t) => {
   const topics = ['lisbon/usage-a/1', 'lisbon/usage-a/2', 'lisbon/usage-b/1'];
-  const sockets = ['lisbon-1', 'lisbon-gateway-1'].map((id) => new RawSocket(t, at(id).client, backend, ...topics.map((topic) => subscribe(topic, '0'))));
+  const sockets = ['lisbon-1', 'lisbon-gateway-1'].map(
+    (id) =>
+      new RawSocket(t, at(id).client, backend, ...topics.map((topic) => subscribe(topic, '0'))),
+  );
   for (const topic of [...topics, ...topics]) await publish({ topic, data: 'abc', key: 'once' });
   const page = (from: string) => admin('cluster/usage', { after: from, limit: '1' });
   await until('all is counted', async () => {
     const [first] = (await page('lisbon/usage')).projects;
-    return sockets.every((one) => one.all('event').length === 3) && first.delivered === 4 && first.socket_seconds >= 2;
+    return (
+      sockets.every((one) => one.all('event').length === 3) &&
+      first.delivered === 4 &&
+      first.socket_seconds >= 2
+    );
   });
 
   const first = await page('lisbon/usage');
   const second = await page(first.next);
   deepEqual(
-    [...first.projects, ...second.projects].map((one) => [one.project, one.published, one.published_bytes]),
-    [['lisbon/usage-a', 2, 10], ['lisbon/usage-b', 1, 5]],
+    [...first.projects, ...second.projects].map((one) => [
+      one.project,
+      one.published,
+      one.published_bytes,
+    ]),
+    [
+      ['lisbon/usage-a', 2, 10],
+      ['lisbon/usage-b', 1, 5],
+    ],
   );
   equal(second.next, null);
   for (const words of [[], ['--all'], ['lisbon/usage-a']]) {
     match(await command('usage', ...words), /^lisbon\/usage-a +2 +10 +4 +\d+$/m);
   }
 
-  await publish(Array.from({ length: 40 }, (_, index) => ({ topic: `lisbon/many-${index}`, data: 1 })));
+  await publish(
+    Array.from({ length: 40 }, (_, index) => ({ topic: `lisbon/many-${index}`, data: 1 })),
+  );
   const metrics = await (await fetch(`${at('lisbon-1').admin}/metrics`)).text();
   equal(metrics.match(/^lantern_project_published_total/gm)?.length, 16);
   match(metrics, /^lantern_project_delivered_total\{project="lisbon\/usage-a"\} 2/m);
 });
 
 test("a token's limits hold its user, over all their tokens and sockets, and nobody else", async (t) => {
-  const limited = (sub: string, limits: object) => user(sub, { publish: ['*'], subscribe: ['*'], limits });
-  const events = (count: number, data: unknown = 1) => Array(count).fill({ topic: 'lisbon/limits/a', data });
+  const limited = (sub: string, limits: object) =>
+    user(sub, { publish: ['*'], subscribe: ['*'], limits });
+  const events = (count: number, data: unknown = 1) =>
+    Array(count).fill({ topic: 'lisbon/limits/a', data });
   const refusal = ({ status, error, limit }: Record<string, unknown>) => [status, error, limit];
   const PAST = [429, 'overloaded', 'token'];
 
-  deepEqual(refusal(await publish(events(1, 'x'.repeat(99)), limited('carol', { bytes_per_s: 100 }))), PAST);
-  await until('a flood is refused', async () => (await publish(events(5), limited('carol', { events_per_s: 5 }))).limit === 'token');
+  deepEqual(
+    refusal(await publish(events(1, 'x'.repeat(99)), limited('carol', { bytes_per_s: 100 }))),
+    PAST,
+  );
+  await until(
+    'a flood is refused',
+    async () => (await publish(events(5), limited('carol', { events_per_s: 5 }))).limit === 'token',
+  );
   equal((await publish(events(5), limited('dave', { events_per_s: 5 }))).status, 200);
   const minted = (await command('token', '--publish=*', '--events-per-s=3')).trim();
   deepEqual(refusal(await publish(events(4), minted)), PAST);
-  for (const limits of [{ event_per_s: 5 }, { topics: '5' }, { topics: -1 }, { topics: 0.5 }, [5]]) {
-    match((await publish(events(1), limited('erin', limits))).message, /lantern\.limits may have only/);
+  for (const limits of [
+    { event_per_s: 5 },
+    { topics: '5' },
+    { topics: -1 },
+    { topics: 0.5 },
+    [5],
+  ]) {
+    match(
+      (await publish(events(1), limited('erin', limits))).message,
+      /lantern\.limits may have only/,
+    );
   }
 
   const open = (...names: string[]) =>
-    new RawSocket(t, at('lisbon-1').client, limited('carol', { topics: 2 }), ...names.map((name) => subscribe(`lisbon/limits/${name}`)));
+    new RawSocket(
+      t,
+      at('lisbon-1').client,
+      limited('carol', { topics: 2 }),
+      ...names.map((name) => subscribe(`lisbon/limits/${name}`)),
+    );
   const first = open('a', 'b');
   await until('both are taken', () => first.all('subscribed').length === 2);
   const second = open('c');

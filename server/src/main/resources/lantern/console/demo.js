@@ -68,6 +68,8 @@ export class Demo {
   #open(topic) {
     const { replicas } = this.#dev;
     for (const viewer of this.#viewers) viewer.close();
+    // Another topic may be a real one, so it gets no move that was not asked for.
+    this.#moving &&= topic === this.#topic;
     this.#topic = topic;
     sessionStorage.setItem(TOPIC_KEY, topic);
     this.#token = token();

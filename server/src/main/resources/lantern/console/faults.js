@@ -19,16 +19,16 @@ export function linksPanel({ links, egresses, replicas }, order, refusal) {
   const startAll = () => {
     for (const { id } of stopped) order('start', id);
   };
-  /** @type {(words: string[], value: number | string, placeholder?: string) => Element} */
-  const field = (words, value, placeholder) =>
+  /** @type {(words: string[], value: number | string, usual?: number) => Element} */
+  const field = (words, value, usual = 0) =>
     h('input', {
       type: 'number',
       min: 0,
       step: 'any',
       value,
-      placeholder,
+      placeholder: usual || 'none',
       'aria-label': words.join(' '),
-      onchange: (event) => order(...words, entered(event) || '0'),
+      onchange: (event) => order(...words, entered(event) || `${usual}`),
     });
   const row = (/** @type {Link} */ link) => {
     const { a, b, cut } = link;
@@ -37,13 +37,17 @@ export function linksPanel({ links, egresses, replicas }, order, refusal) {
       'tr',
       { class: cut ? 'cut' : '' },
       h('th', { scope: 'row' }, `${a} – ${b}`),
-      h('td', {}, field(['delay', a, b], link.delay_ms)),
-      h('td', {}, field(['cap', a, b], link.cap_mbit || '', 'none')),
-      h('td', {}, field(['loss', a, b], link.loss_percent || '', 'none')),
+      h('td', {}, field(['delay', a, b], link.delay_ms, link.usual_delay_ms)),
+      h('td', {}, field(['cap', a, b], link.cap_mbit || '')),
+      h('td', {}, field(['loss', a, b], link.loss_percent || '')),
       h(
         'td',
         {},
-        h('button', { 'aria-label': `${verb} ${a} ${b}`, onclick: () => order(verb, a, b) }, verb),
+        h(
+          'button',
+          { 'aria-label': `${verb} ${a} ${b}`, onclick: () => order(cut ? 'uncut' : 'cut', a, b) },
+          verb,
+        ),
       ),
     );
   };
@@ -52,7 +56,7 @@ export function linksPanel({ links, egresses, replicas }, order, refusal) {
       'tr',
       { class: 'egress' },
       h('th', { scope: 'row', colspan: 2 }, `egress of ${region}`),
-      h('td', { colspan: 3 }, field(['egress', region], cap_mbit || '', 'none')),
+      h('td', { colspan: 3 }, field(['egress', region], cap_mbit || '')),
     );
   const heads = ['', 'one way, ms', 'cap, Mbit/s', 'loss, %', ''].map((name) => h('th', {}, name));
   const longestFirst = links.toSorted((a, b) => b.usual_delay_ms - a.usual_delay_ms);

@@ -84,7 +84,11 @@ const isLost = (gateway) => gateway.health === 'lost';
 /** @param {Timeline} timeline @param {string} home */
 export const lagPanel = ({ moments, changes }, home) => [
   h('h2', {}, `Lag behind ${home}`, h('small', {}, "each region's slowest replica")),
-  plot(moments, (region) => region.feeds.get(home)?.lagMs ?? null, duration),
+  h(
+    'div',
+    { class: 'yielding' },
+    plot(moments, (region) => region.feeds.get(home)?.lagMs ?? null, duration),
+  ),
   h('h2', {}, 'Changes'),
   h(
     'ol',

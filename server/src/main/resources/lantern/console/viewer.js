@@ -14,16 +14,18 @@ export const REFUSAL_SHOWN_MS = 6000;
 
 /** @type {Record<string, string>} */
 const REASONS = {
-  home_unreachable: ': no home',
-  unreachable: ': no replica',
-  forbidden: ': no right to',
+  home_unreachable: 'no home',
+  unreachable: 'no replica',
+  forbidden: 'no right to',
+  outcome_unknown: 'no answer',
 };
 
 /** @param {unknown} error */
 function refusalOf(error) {
   if (!(error instanceof LanternError)) return 'Not saved';
   const outcome = error.code === 'outcome_unknown' ? 'May not be saved' : 'Not saved';
-  return outcome + (REASONS[(error.cause ?? error).code] ?? '');
+  const { code } = error.cause ?? error;
+  return `${outcome}: ${REASONS[code] ?? code.replaceAll('_', ' ')}`;
 }
 
 /** A browser in one region. Its board changes only by a snapshot, and the events after it. */
@@ -81,13 +83,23 @@ export class Viewer {
     };
     this.#moves.set(card, move);
     this.#changed();
+    move.refusal = await this.#save({ card, column: move.column });
+    if (!move.refusal) return forget();
+    this.#changed();
+    setTimeout(forget, REFUSAL_SHOWN_MS);
+  }
+
+  /** Says why it failed, if it did. @param {Move} move @returns {Promise<string | undefined>} */
+  async #save(move) {
+    // A browser's publish that fails is in doubt for 13 s, so none is sent that is sure to fail.
+    if (this.#state === 'cut_off') return `Not saved: cut off from ${this.#topic.split('/')[0]}`;
     try {
-      await this.#publisher.publish(this.#topic, { card, ...move, sent_ms: Date.now() });
-      forget();
+      await this.#publisher.publish(this.#topic, { ...move, sent_ms: Date.now() });
+      return undefined;
     } catch (error) {
-      move.refusal = refusalOf(error);
-      this.#changed();
-      setTimeout(forget, REFUSAL_SHOWN_MS);
+      // A move names its column, so it does not need the earlier one that failed.
+      const wasOnlyBehind = error instanceof LanternError && error.code === 'aborted';
+      return wasOnlyBehind ? this.#save(move) : refusalOf(error);
     }
   }
 
@@ -141,6 +153,7 @@ export class Viewer {
       { key: `${this.region} card ${card}`, class: look, onclick: () => this.advance(card) },
       CARDS[card],
       move?.refusal && h('span', { role: 'alert' }, move.refusal),
+      look === 'moving' && this.#state !== 'live' && h('span', {}, 'Waiting for an answer'),
     );
   }
 

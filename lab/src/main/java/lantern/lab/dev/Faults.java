@@ -21,6 +21,7 @@ final class Faults {
         egress REGION MBIT           Cap all that a region sends
         rival FROM TO                Start a download that competes like TCP
         heal [REGION [REGION]]       Undo all of those
+        uncut REGION [REGION]        Undo only a cut
         kill WHO                     SIGKILL a replica, a gateway, or a region's replicas
         stop WHO                     SIGTERM, so that it drains
         pause WHO, resume WHO        SIGSTOP and SIGCONT
@@ -40,6 +41,7 @@ final class Faults {
     switch (verb) {
       case "heal" -> heal(words);
       case "cut" -> eachLink(words, 1, wan::cut);
+      case "uncut" -> eachLink(words, 1, (a, b) -> wan.change(a, b, Conditions::withoutCut));
       case "delay" -> set(words, (now, ms) -> now.withDelay(Conditions.millis(ms)));
       case "cap" -> set(words, Conditions::withCap);
       case "queue" -> set(words, (now, ms) -> now.withQueue(Conditions.millis(ms)));

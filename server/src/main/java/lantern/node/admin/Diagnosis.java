@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,8 +59,7 @@ final class Diagnosis {
     everyone.forEach(diagnosis::checkDisk);
     everyone.forEach(diagnosis::checkLimits);
     bottlenecks.forEach(diagnosis::checkBottleneck);
-    regions.forEach(region -> diagnosis.checkHomes(region, regions));
-    regions.forEach(region -> diagnosis.checkLinks(region, regions));
+    diagnosis.checkReach(regions);
     everyone.forEach(diagnosis::checkDetours);
     regions.forEach(diagnosis::checkNeighbours);
     regions.forEach(diagnosis::checkVoters);
@@ -182,6 +182,36 @@ final class Diagnosis {
 
   private static Stream<String> troubles(ReplicaState state) {
     return state.lanes().stream().map(Lane::trouble).filter(Objects::nonNull);
+  }
+
+  /** A region that has lost all its links is one problem, and not two for each other region. */
+  private void checkReach(List<RegionView> regions) {
+    var joined = new ArrayList<RegionView>();
+    for (RegionView region : regions) {
+      if (isIsolated(region, regions)) {
+        note(
+            region.region(),
+            region.region(),
+            "is cut off from every other region; check the network to its peer ports, and peer_tls");
+        checkHomes(region, List.of(region));
+      } else {
+        joined.add(region);
+      }
+    }
+    joined.forEach(region -> checkHomes(region, joined));
+    joined.forEach(region -> checkLinks(region, joined));
+  }
+
+  /** Of two regions, neither is more cut off than the other. */
+  private static boolean isIsolated(RegionView region, List<RegionView> all) {
+    return all.size() > 2
+        && region.states().stream()
+            .flatMap(state -> state.homes().stream())
+            .anyMatch(home -> home.state().equals("cut_off"))
+        && all.stream()
+            .allMatch(
+                other ->
+                    other.region().equals(region.region()) || new Reach(region, other).isSevered());
   }
 
   /** Everyone is cut off from a home that cannot publish, and that has been said already. */

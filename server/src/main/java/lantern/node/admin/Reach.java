@@ -46,6 +46,17 @@ record Reach(RegionView region, RegionView home) {
             .formatted(home.region(), networkAdvice()));
   }
 
+  /** Both run, neither hears the other, and nothing but the network is known to be at fault. */
+  boolean isSevered() {
+    return Stream.of(this, new Reach(home, region))
+        .noneMatch(
+            way ->
+                way.isHeard()
+                    || way.isHomeMostlyDown()
+                    || way.hasHomeJustStarted()
+                    || way.lacksAddresses());
+  }
+
   /** Either side may be the one that dials. */
   boolean lacksAddresses() {
     return lacksAddresses(region, home) || lacksAddresses(home, region);

@@ -46,6 +46,25 @@ class DiagnosisTest {
   }
 
   @Test
+  void aRegionThatHasLostEveryLinkIsOneProblem() {
+    var mumbai = new States("mumbai", 3);
+    sydney.peers = peers(List.of(), List.of());
+    sydney.homes =
+        List.of(
+            new Home("lisbon", "cut_off", 9000L, 0, 0, 0, 0),
+            new Home("mumbai", "cut_off", 9000L, 0, 0, 0, 0));
+    lisbon.homes = mumbai.homes = List.of(new Home("sydney", "cut_off", 9000L, 0, 0, 0, 0));
+    lisbon.peers = mumbai.peers = peers(List.of(), List.of("lisbon", "mumbai"));
+
+    var view =
+        ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0), mumbai.view(0), sydney.view(0)));
+
+    String what =
+        "is cut off from every other region; check the network to its peer ports, and peer_tls";
+    assertEquals(List.of(new Problem("sydney", List.of("sydney"), what)), view.problems());
+  }
+
+  @Test
   void whileReplicasAreStillDiallingNothingElseIsBlamed() {
     sydney.trouble = "no majority: start or reconnect [sydney-1, sydney-3]";
     sydney.silentNeighbours = List.of("sydney-2");

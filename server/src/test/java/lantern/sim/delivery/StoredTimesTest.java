@@ -45,7 +45,7 @@ class StoredTimesTest {
 
   private static Topic publishThree(World world) {
     world.settle().runFor(Duration.ofSeconds(5));
-    var topic = world.topics.getFirst();
+    var topic = Topic.parse(world.machines.getFirst().region + "/timed").orElseThrow();
     for (int i = 0; i < 3; i++) {
       assertInstanceOf(Outcome.Stored.class, world.publish(world.machines.getFirst(), topic));
       world.runFor(Duration.ofSeconds(1));

@@ -60,6 +60,10 @@ public record Conditions(
     return new Conditions(delayMs, jitterMs, capMbit, queueMs, lossPercent, reorderPercent, true);
   }
 
+  public Conditions withoutCut() {
+    return new Conditions(delayMs, jitterMs, capMbit, queueMs, lossPercent, reorderPercent, false);
+  }
+
   static void checkCap(double mbit) {
     if (!(mbit == 0 || (mbit >= 0.01 && mbit <= 100_000)))
       throw new IllegalArgumentException(

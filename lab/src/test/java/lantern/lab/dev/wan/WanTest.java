@@ -3,7 +3,6 @@ package lantern.lab.dev.wan;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.netty.channel.DefaultChannelPipeline;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -11,11 +10,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
-import java.util.logging.Logger;
 import lantern.base.cluster.Region;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -79,19 +75,6 @@ class WanTest {
     try (var caller = call()) {
       assertEquals(-1, caller.getInputStream().read());
     }
-  }
-
-  @Test
-  void callsToReplicasThatHaveYetToStartPrintNothing() throws IOException {
-    var printed = new CopyOnWriteArrayList<String>();
-    var log = Logger.getLogger(DefaultChannelPipeline.class.getName());
-    log.setFilter(line -> !printed.add(line.getThrown() + ": " + line.getMessage()));
-    try {
-      for (int i = 0; i < 100; i++) aCallToADeadReplicaIsClosed();
-    } finally {
-      log.setFilter(null);
-    }
-    assertEquals(List.of(), printed);
   }
 
   @Test

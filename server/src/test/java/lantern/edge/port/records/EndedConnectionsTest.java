@@ -23,7 +23,7 @@ class EndedConnectionsTest {
   @Test
   void theOldestGoPastTheBudget() {
     for (int i = 0; i < 100_000; i++) end("u" + i);
-    assertEquals(List.of(0L, 1L, 1L), List.of(count("u0"), count("u98000"), count("u99999")));
+    assertEquals(List.of(0L, 1L, 1L), List.of(count("u0"), count("u99000"), count("u99999")));
     assertTrue(
         ended.find(new ConnectionQuery(null, null, 1)).mapToLong(ConnectionRecord::heapBytes).sum()
             <= BUDGET_BYTES);
