@@ -100,7 +100,6 @@ test('a cut-off region is one problem, and the changes stay in sight', async (t)
   await page.getByText('9 problems').waitFor();
   const [panel, change] = await boxes(page.locator('#lag, .changes li:nth-child(2)'));
   ok(panel && change && change.bottom <= panel.bottom, JSON.stringify({ panel, change }));
-  if (process.env.SHOTS) await page.screenshot({ path: '/tmp/support/trouble.png' });
   await page.unrouteAll({ behavior: 'wait' });
 });
 

@@ -184,11 +184,9 @@ test('a support engineer finds out in the console why a user missed an edit', as
     /"done".*not sent\s+The connection ended at .*: its token expired\. The client subscribed at .*, but only to what follows #2\./s,
   );
   match(await event(3), /\bsent\s+By sydney-1/);
-  if (process.env.SHOTS) await page.screenshot({ path: '/tmp/support/user.png', fullPage: true });
 
   await page.setViewportSize(PHONE);
   equal(await page.evaluate('document.documentElement.scrollWidth'), PHONE.width);
-  if (process.env.SHOTS) await page.screenshot({ path: '/tmp/support/phone.png', fullPage: true });
   await page.getByRole('textbox', { name: 'Topic' }).fill('lisbon/acme/payroll');
   await page.keyboard.press('Enter');
   await page.getByText('Events of lisbon/acme/payroll').waitFor();
@@ -235,16 +233,19 @@ test('a reset, a topic that was left and a cut are each named as the cause', asy
   await shows(/^#2 .*told to reload at .*cursor was not from this topic's history/);
 
   await cluster.control('cut', 'sydney');
-  t.after(async () => {
-    await cluster.control('heal');
-    await page
-      .locator('header .pill.good')
-      .waitFor()
-      .catch(() => {});
-  });
+  t.after(() => cluster.control('heal'));
   await until('he is told', () => bob.all('status').at(-1).state === 'cut_off');
   await store({ topic, data: 3 });
   await shows(/^#3 .*not yet .*sydney was cut off from lisbon/);
+
+  await cluster.control('heal');
+  await hears('event', 2);
+  bob.socket.terminate();
+  await until(
+    'it has ended',
+    async () => (await admin('connections', { sub: 'bob' }, staff, 'sydney-1')).ended_count,
+  );
+  await shows(/^#3 .* sent .*broke off at .*perhaps before it arrived/);
 });
 
 test("users' names, topics and data stay text, and only an admin sees them", async (t) => {
@@ -270,7 +271,6 @@ test("users' names, topics and data stay text, and only an admin sees them", asy
   await page.getByRole('link', { name: 'Usage' }).click();
   await page.getByRole('cell', { name: `lisbon/${MARKUP}`, exact: true }).waitFor();
   equal(await page.locator('#planted').count(), 0);
-  if (process.env.SHOTS) await page.screenshot({ path: '/tmp/support/usage.png' });
   ok((await command('who', '--sub', sub)).startsWith(`${MARKUP}\\u000a\\u001b[31m: ended`));
 
   for (const id of ['lisbon-1', 'lisbon-gateway-1']) {

@@ -100,7 +100,11 @@ function row({ topic, watch, asked_at, left_at, from, cursor, behind, lag_ms }, 
       ? `a roster in ${topic.split('/_lantern/')[0]}`
       : h('a', { href: linkTo({ topic }) }, topic),
     left_at ? `${moment(asked_at)} to ${moment(left_at)}` : `from ${moment(asked_at)}`,
-    h('span', { title: `cursor ${cursor}` }, first > last ? `nothing after #${last}` : sent),
+    h(
+      'span',
+      { title: `cursor ${cursor}` },
+      first > last ? `nothing${last ? ` after #${last}` : ''}` : sent,
+    ),
     behind > 0 ? plural(behind, 'event') : '–',
     duration(lag_ms),
   ];

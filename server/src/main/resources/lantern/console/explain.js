@@ -6,6 +6,9 @@ import { duration, moment } from './format.js';
 /** @typedef {{tone: string, label: string, why: string}} Fate */
 /** @typedef {Followed & {connection: Connection, first: number, last: number}} Stretch */
 
+/** A socket may take writes for about so long after its client has gone. */
+const UNNOTICED_MS = 120_000;
+
 /** @param {string} cursor */
 export const seqOf = (cursor) => Number(cursor.split('-')[1]);
 
@@ -45,7 +48,7 @@ export function explain(event, { topic, epoch }, connections) {
     .sort((a, b) => a.asked_at.localeCompare(b.asked_at));
   const short = stretches.filter(({ last }) => last < event.seq);
   return (
-    sent(event.seq, stretches) ??
+    sent(event, stretches) ??
     waiting(short) ??
     skipped(event.seq, short) ?? {
       tone: 'bad',
@@ -55,17 +58,28 @@ export function explain(event, { topic, epoch }, connections) {
   );
 }
 
-/** @type {(seq: number, stretches: Stretch[]) => Fate | undefined} */
-function sent(seq, stretches) {
+/** @type {(event: StoredEvent, stretches: Stretch[]) => Fate | undefined} */
+function sent({ seq, time }, stretches) {
   const stretch = stretches.findLast(({ first, last }) => first <= seq && seq <= last);
   if (!stretch) return undefined;
-  const { process, opened_at, stalled } = stretch.connection;
+  const { process, opened_at, ended_at, reason, stalled } = stretch.connection;
   const where = `${process}, on the connection of ${moment(opened_at)}`;
   if (stretch.watch && seq < stretch.last) {
     return { tone: 'good', label: 'watched', why: `This or a newer value was sent by ${where}.` };
   }
-  if (!stalled) return { tone: 'good', label: 'sent', why: `By ${where}.` };
-  return { tone: 'warn', label: 'sent', why: `By ${where}, but the client stopped reading.` };
+  const brokeSoon =
+    reason === 'disconnected' && Date.parse(`${ended_at}`) - Date.parse(`${time}`) < UNNOTICED_MS;
+  const otherTab = waiting(stretches.filter(({ last }) => last < seq));
+  const doubts = [
+    stalled && 'The client stopped reading, so it may not have arrived.',
+    brokeSoon && `The connection broke off at ${moment(`${ended_at}`)}, perhaps before it arrived.`,
+    otherTab && `Another connection of this user lacks it. ${otherTab.why}`,
+  ].filter(Boolean);
+  return {
+    tone: doubts.length ? 'warn' : 'good',
+    label: 'sent',
+    why: [`By ${where}.`, ...doubts].join(' '),
+  };
 }
 
 /** @type {(short: Stretch[]) => Fate | undefined} */

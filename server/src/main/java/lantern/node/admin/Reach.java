@@ -48,7 +48,7 @@ record Reach(RegionView region, RegionView home) {
 
   /** Both run, neither hears the other, and nothing but the network is known to be at fault. */
   boolean isSevered() {
-    return Stream.of(this, new Reach(home, region))
+    return Stream.of(this, new Reach(/* region= */ home, /* home= */ region))
         .noneMatch(
             way ->
                 way.isHeard()

@@ -58,7 +58,7 @@ final class ProxiedConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void dial() {
-    var call = target.clone().handler(new ChannelInboundHandlerAdapter()).connect();
+    var call = target.clone().handler(new Dialling()).connect();
     call.addListener(_ -> join(call.channel(), call.isSuccess()));
   }
 
@@ -72,6 +72,14 @@ final class ProxiedConnection extends SimpleChannelInboundHandler<ByteBuf> {
       caller.pipeline().replace(this, "carrier", outward);
       callee.pipeline().addLast(new Carrier(callee, caller, back));
       early.forEach(outward::send);
+    }
+  }
+
+  /** A replica that has yet to start fails the call, and Netty would print that. */
+  private static final class Dialling extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
     }
   }
 

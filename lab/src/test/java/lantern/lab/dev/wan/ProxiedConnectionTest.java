@@ -22,6 +22,7 @@ class ProxiedConnectionTest {
     var target =
         new Bootstrap()
             .group(caller.eventLoop())
+            .disableResolver()
             .channelFactory(() -> callee)
             .remoteAddress(InetAddress.getLoopbackAddress(), 1);
     var way = new Direction(caller.eventLoop(), Conditions.healthy(0), new Bottleneck(0));
