@@ -11,14 +11,14 @@ class AudienceTest {
   /** RFC 7519, section 4.1.3: whoever is not named in a token's audience must reject it. */
   @Test
   void withNoAudienceSetATokenForAnotherServiceIsRefused(@TempDir Path dir) throws Exception {
-    var folder = new KeyFolder(dir);
+    var folder = new TestKeyFolder(dir);
     String secret = "s".repeat(32);
     folder.write("jwt.key", secret);
     String claims = "{\"exp\":1800000060,\"aud\":\"billing\",\"lantern\":{}}";
 
     try (var security = folder.open("{hmac_secret_file: jwt.key}", "none", "none")) {
       var verdict =
-          security.access().verify(KeyFolder.hs256(secret, "{\"alg\":\"HS256\"}", claims));
+          security.access().verify(TestKeyFolder.hs256(secret, "{\"alg\":\"HS256\"}", claims));
 
       assertInstanceOf(Verdict.Refused.class, verdict);
     }
@@ -26,11 +26,11 @@ class AudienceTest {
 
   @Test
   void oneTokenIsGoodBothBeforeAndAfterAnAudienceIsSet(@TempDir Path dir) throws Exception {
-    var folder = new KeyFolder(dir);
+    var folder = new TestKeyFolder(dir);
     String secret = "s".repeat(32);
     folder.write("jwt.key", secret);
     String claims = "{\"exp\":1800000060,\"aud\":[\"boards\",\"lantern\"],\"lantern\":{}}";
-    String token = KeyFolder.hs256(secret, "{\"alg\":\"HS256\"}", claims);
+    String token = TestKeyFolder.hs256(secret, "{\"alg\":\"HS256\"}", claims);
 
     for (String audience : List.of("", ", audience: boards")) {
       try (var security =

@@ -1,8 +1,8 @@
 package lantern.base.access;
 
-import static lantern.base.access.KeyFolder.hs256;
-import static lantern.base.access.KeyFolder.keyPair;
-import static lantern.base.access.KeyFolder.signed;
+import static lantern.base.access.TestKeyFolder.hs256;
+import static lantern.base.access.TestKeyFolder.keyPair;
+import static lantern.base.access.TestKeyFolder.signed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -34,13 +34,13 @@ class KeyServerTest {
   private final AtomicInteger requests = new AtomicInteger();
   private volatile String answer = "out of order";
   private HttpServer server;
-  private KeyFolder folder;
+  private TestKeyFolder folder;
   private KeyPair first;
   private KeyPair second;
 
   @BeforeEach
   void serve(@TempDir Path dir) throws Exception {
-    folder = new KeyFolder(dir);
+    folder = new TestKeyFolder(dir);
     first = keyPair("EC", 256);
     second = keyPair("EC", 256);
     server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
@@ -177,7 +177,7 @@ class KeyServerTest {
   @Test
   void passesOverSecretsUnknownKindsAndKeysForEncryption() throws Exception {
     String secret = "s".repeat(32);
-    String encoded = KeyFolder.encode(secret.getBytes(StandardCharsets.UTF_8));
+    String encoded = TestKeyFolder.encode(secret.getBytes(StandardCharsets.UTF_8));
     publish(
         "{\"kty\":\"oct\",\"k\":\"" + encoded + "\"}",
         "{\"kty\":\"future\"}",

@@ -25,7 +25,7 @@ class OwnNameTest {
   })
   void aRenewalThatPeersWouldRefuseForItsNamesIsATrouble(
       String process, String name, int troubles, @TempDir Path dir) throws Exception {
-    var folder = new KeyFolder(dir);
+    var folder = new TestKeyFolder(dir);
     var root = Authority.create();
     folder.write("ca.pem", root.cert());
     folder.write("ca.key", root.key());
@@ -38,13 +38,13 @@ class OwnNameTest {
     try (var security =
         folder.open("none", "none", "{ca: ca.pem, cert: cert.pem, key: key.pem}", self)) {
       install(folder, authority.issue(List.of(name)));
-      KeyFolder.settle(security);
+      TestKeyFolder.settle(security);
 
       assertEquals(troubles, security.troubles().size());
     }
   }
 
-  private static void install(KeyFolder folder, Authority.Issued issued) throws Exception {
+  private static void install(TestKeyFolder folder, Authority.Issued issued) throws Exception {
     folder.write("cert.pem", issued.cert());
     folder.write("key.pem", issued.key());
   }

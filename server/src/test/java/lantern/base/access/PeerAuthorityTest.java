@@ -12,7 +12,7 @@ class PeerAuthorityTest {
   @Test
   void aNewFileOfAuthoritiesThatRefusesItsOwnCertificateIsATrouble(@TempDir Path dir)
       throws Exception {
-    var folder = new KeyFolder(dir);
+    var folder = new TestKeyFolder(dir);
     var root = Authority.create();
     folder.write("ca.pem", root.cert());
     folder.write("ca.key", root.key());
@@ -25,12 +25,12 @@ class PeerAuthorityTest {
 
     try (var security = folder.open("none", "none", "{ca: ca.pem, cert: cert.pem, key: key.pem}")) {
       folder.write("ca.pem", Authority.create().cert());
-      KeyFolder.settle(security);
+      TestKeyFolder.settle(security);
 
       assertEquals(1, security.troubles().size());
 
       folder.write("ca.pem", root.cert());
-      KeyFolder.settle(security);
+      TestKeyFolder.settle(security);
       assertEquals(List.of(), security.troubles());
     }
   }

@@ -1,6 +1,6 @@
 package lantern.base.access;
 
-import static lantern.base.access.KeyFolder.settle;
+import static lantern.base.access.TestKeyFolder.settle;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
@@ -45,12 +45,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TlsTest {
   private static final ByteBufAllocator ALLOCATOR = ByteBufAllocator.DEFAULT;
 
-  private KeyFolder folder;
+  private TestKeyFolder folder;
   private Authority ours;
 
   @BeforeEach
   void makeAnAuthority(@TempDir Path dir) throws Exception {
-    folder = new KeyFolder(dir);
+    folder = new TestKeyFolder(dir);
     ours = authority("ca");
   }
 
@@ -101,7 +101,7 @@ class TlsTest {
     install(ours.issue(List.of("lisbon-1")));
     try (var security = folder.open("none", "none", "{ca: ca.pem, cert: cert.pem, key: key.pem}")) {
       folder.write("ca.pem", Authority.create().cert());
-      KeyFolder.settle(security);
+      TestKeyFolder.settle(security);
 
       var accepting = security.peerTls().orElseThrow().accepting(ALLOCATOR);
       assertTrue(handshake(other.dialling(ALLOCATOR), accepting));
@@ -267,7 +267,7 @@ class TlsTest {
   }
 
   private void installSelfSigned(KeyPurposeId use) throws Exception {
-    KeyPair pair = KeyFolder.keyPair("EC", 256);
+    KeyPair pair = TestKeyFolder.keyPair("EC", 256);
     var name = new X500Name("CN=a.example");
     var certificate =
         new JcaX509v3CertificateBuilder(
@@ -279,8 +279,8 @@ class TlsTest {
                 pair.getPublic())
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(use))
             .build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate()));
-    folder.write("cert.pem", KeyFolder.pem("CERTIFICATE", certificate.getEncoded()));
-    folder.write("key.pem", KeyFolder.pem("PRIVATE KEY", pair.getPrivate().getEncoded()));
+    folder.write("cert.pem", TestKeyFolder.pem("CERTIFICATE", certificate.getEncoded()));
+    folder.write("key.pem", TestKeyFolder.pem("PRIVATE KEY", pair.getPrivate().getEncoded()));
   }
 
   private Authority authority(String name) throws Exception {

@@ -1,9 +1,9 @@
 package lantern.base.access;
 
-import static lantern.base.access.KeyFolder.hs256;
-import static lantern.base.access.KeyFolder.keyPair;
-import static lantern.base.access.KeyFolder.pem;
-import static lantern.base.access.KeyFolder.signed;
+import static lantern.base.access.TestKeyFolder.hs256;
+import static lantern.base.access.TestKeyFolder.keyPair;
+import static lantern.base.access.TestKeyFolder.pem;
+import static lantern.base.access.TestKeyFolder.signed;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.lang.management.ManagementFactory;
@@ -29,7 +29,7 @@ class TokenCost {
   @ParameterizedTest
   @ValueSource(strings = {"HS256", "RS256", "ES256"})
   void ofAStorm(String algorithm, @TempDir Path dir) throws Exception {
-    var folder = new KeyFolder(dir);
+    var folder = new TestKeyFolder(dir);
     boolean hmac = algorithm.equals("HS256");
     KeyPair pair = algorithm.equals("RS256") ? keyPair("RSA", 2048) : keyPair("EC", 256);
     folder.write("key", hmac ? SECRET : pem(pair.getPublic()));

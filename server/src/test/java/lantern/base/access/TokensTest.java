@@ -2,11 +2,11 @@ package lantern.base.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static lantern.base.access.KeyFolder.hs256;
-import static lantern.base.access.KeyFolder.keyPair;
-import static lantern.base.access.KeyFolder.pem;
-import static lantern.base.access.KeyFolder.settle;
-import static lantern.base.access.KeyFolder.signed;
+import static lantern.base.access.TestKeyFolder.hs256;
+import static lantern.base.access.TestKeyFolder.keyPair;
+import static lantern.base.access.TestKeyFolder.pem;
+import static lantern.base.access.TestKeyFolder.settle;
+import static lantern.base.access.TestKeyFolder.signed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -40,13 +40,13 @@ class TokensTest {
   private static final String CLAIMS =
       "{\"exp\":1800000060,\"aud\":\"boards\",\"lantern\":{\"publish\":[\"*\"]}}";
 
-  private KeyFolder folder;
+  private TestKeyFolder folder;
   private Security security;
   private Access access;
 
   @BeforeEach
   void openWithASecret(@TempDir Path dir) throws IOException {
-    folder = new KeyFolder(dir);
+    folder = new TestKeyFolder(dir);
     folder.write("jwt.key", SECRET + "\n");
     open("{hmac_secret_file: jwt.key, audience: boards}");
   }
@@ -218,7 +218,7 @@ class TokensTest {
     assertFalse(accepts(signed(keyPair("EC", 256), "any", CLAIMS)));
     assertFalse(accepts(hs256(file, HS256, CLAIMS)));
     String zeroes =
-        signed(ec, "any", CLAIMS).replaceFirst("[^.]*$", KeyFolder.encode(new byte[64]));
+        signed(ec, "any", CLAIMS).replaceFirst("[^.]*$", TestKeyFolder.encode(new byte[64]));
     assertFalse(accepts(zeroes));
     assertThrows(ConfigException.class, () -> open("{hmac_secret_file: keys.pem}"));
   }
@@ -261,7 +261,7 @@ class TokensTest {
       if (accepts(token.toString())) assertEquals(granted, accepted(token.toString()).grant());
     }
     for (String header : List.of("[".repeat(20_000), "{\"a\":".repeat(5000), "{\"jwk\":{}}", "")) {
-      assertFalse(accepts(KeyFolder.encode(header.getBytes(UTF_8)) + ".e30.c2ln"));
+      assertFalse(accepts(TestKeyFolder.encode(header.getBytes(UTF_8)) + ".e30.c2ln"));
       assertFalse(accepts(hs256(SECRET, HS256, header)));
     }
   }

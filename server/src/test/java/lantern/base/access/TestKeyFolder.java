@@ -22,13 +22,13 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 
 /** A config's folder with a clock of its own. Signs tokens without the library under test. */
-final class KeyFolder {
+final class TestKeyFolder {
   static final long NOW_SECONDS = 1_800_000_000;
 
   final Path dir;
   private Instant now = Instant.ofEpochSecond(NOW_SECONDS);
 
-  KeyFolder(Path dir) {
+  TestKeyFolder(Path dir) {
     this.dir = dir;
   }
 
