@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.util.Optional;
 import java.util.OptionalLong;
 import lantern.base.access.Grant;
+import lantern.base.access.TokenLimits;
 import lantern.base.access.Verdict;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
@@ -31,6 +32,7 @@ abstract class Subscriber extends Client implements Outlet {
 
   private boolean watchesSilence;
   private boolean isMovable;
+  private long maxTopics = TokenLimits.UNLIMITED;
   private long expiresAtEpochMillis = Long.MAX_VALUE;
 
   /** Null until it is admitted, and again once it has been sent away. */
@@ -125,6 +127,7 @@ abstract class Subscriber extends Client implements Outlet {
     }
     if (user() instanceof String user) session.setUser(user);
     expireWith(token.grant());
+    maxTopics = token.grant().limits().topics();
     Pass earlier = pass;
     pass = shard.revocations.guard(token.grant().id(), session, this::revoked);
     if (earlier != null) earlier.close();
@@ -139,6 +142,13 @@ abstract class Subscriber extends Client implements Outlet {
   @Override
   final int freeBytes() {
     return 512;
+  }
+
+  @Override
+  public boolean isAtTokensLimit() {
+    return maxTopics != TokenLimits.UNLIMITED
+        && user() instanceof String user
+        && shard.admission.subscriptions.heldBy(user) >= maxTopics;
   }
 
   @Override
