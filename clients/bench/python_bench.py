@@ -62,9 +62,13 @@ async def replay_bare(heads):
 
 async def play(prefix):
     events, heads = workload(f"{prefix}-blocking")
-    with timed("Python blocking publisher"), Publisher(ADDRESS) as publisher:
+    with timed("Python blocking submit"), Publisher(ADDRESS) as publisher:
         for future, seq in submitted(publisher, events):
             assert future.result().seq == seq
+    events, heads = workload(f"{prefix}-all")
+    with timed("Python publish_all"), Publisher(ADDRESS) as publisher:
+        receipts = publisher.publish_all((topic, DATA) for topic, _ in events)
+        assert all(one.seq == seq for one, (_, seq) in zip(receipts, events, strict=True))
     events, heads = workload(prefix)
     with timed("Python async publisher"):
         async with AsyncPublisher(ADDRESS) as publisher:

@@ -13,7 +13,14 @@ import jwt
 import pytest
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from lantern_client import AsyncPublisher, Lantern, LanternError, Publisher, make_token
+from lantern_client import (
+    AsyncPublisher,
+    IncompleteError,
+    Lantern,
+    LanternError,
+    Publisher,
+    make_token,
+)
 from websockets import ConnectionClosed
 from websockets.asyncio.server import serve
 
@@ -24,13 +31,18 @@ class Store(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_POST(self):
-        receipts = []
-        for event in json.loads(self.rfile.read(int(self.headers["content-length"]))):
+        request, receipts = self.rfile.read(int(self.headers["content-length"])), []
+        if b"refused" in request:
+            return self.answer(400, {"error": "bad_request"})
+        for event in json.loads(request):
             self.server.stored.append(event["data"])
             seq = len(self.server.stored)
             receipts.append({"topic": "a/b", "seq": seq, "cursor": f"e-{seq}", "duplicate": False})
-        body = json.dumps(receipts).encode()
-        self.send_response_only(200)
+        self.answer(200, receipts)
+
+    def answer(self, status, content):
+        body = json.dumps(content).encode()
+        self.send_response_only(status)
         self.send_header("content-length", len(body))
         self.end_headers()
         self.wfile.write(body)
@@ -102,6 +114,23 @@ def test_closing_waits_for_submitted_events_and_refuses_more(home):
     with pytest.raises(LanternError, match="closed"):
         publisher.submit("a/b", 0)
     publisher.close()
+
+
+def test_publish_all_takes_more_than_the_memory_limit(home):
+    with Publisher(home.url, max_pending_bytes=50_000) as publisher:
+        receipts = publisher.publish_all(("a/b", n) for n in range(500))
+    assert [receipt.seq - 1 for receipt in receipts] == home.stored == list(range(500))
+
+
+@pytest.mark.parametrize("bad", [object(), "refused"])
+def test_publish_all_says_how_far_it_came_and_leaves_no_hole(home, bad):
+    events = (("a/b", bad if n == 100 else n) for n in range(500))
+    publisher = Publisher(home.url, max_pending_bytes=50_000)
+    with publisher, pytest.raises(IncompleteError) as stop:
+        publisher.publish_all(events)
+    stored = [one.seq - 1 for one in stop.value.results if not isinstance(one, LanternError)]
+    assert stored == home.stored == list(range(len(stored)))
+    assert 0 < len(stored) <= 100
 
 
 def test_a_cancelled_publish_leaves_no_hole(home):

@@ -2,7 +2,7 @@
 
 from ._async_publisher import AsyncPublisher
 from ._drafts import PublishOptions
-from ._errors import LanternError, ResetError
+from ._errors import IncompleteError, LanternError, ResetError
 from ._lantern import Lantern
 from ._publisher import Publisher
 from ._signing import TokenLimits, make_token
@@ -12,6 +12,7 @@ from ._values import Event, Json, NoValue, Receipt, Reset, Status
 __all__ = [
     "AsyncPublisher",
     "Event",
+    "IncompleteError",
     "Json",
     "Lantern",
     "LanternError",

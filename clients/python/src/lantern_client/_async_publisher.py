@@ -30,7 +30,8 @@ class AsyncPublisher(PublisherBase):
         if loop is not self._dispatcher.loop:
             raise RuntimeError("this AsyncPublisher belongs to another event loop; use a Publisher")
         future = loop.create_future()
-        self._dispatcher.add(Draft(topic, data, options, self._settings.timeout, future))
+        draft = Draft(topic, data, options, self._settings.timeout, future)
+        self._dispatcher.add([draft], draft.cost)
         return future
 
     async def reset(self, topic: str, **options: Unpack[PublishOptions]) -> Receipt:

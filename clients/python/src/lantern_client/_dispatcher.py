@@ -1,7 +1,7 @@
 import asyncio
 import ssl
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from time import monotonic
 
@@ -63,15 +63,15 @@ class Dispatcher:
         self._added_bytes = 0
         self._settled_bytes = 0
 
-    def add(self, draft: Draft) -> None:
+    def add(self, drafts: Sequence[Draft], cost: int) -> None:
         with self._lock:
             pending_bytes = self._added_bytes - self._settled_bytes
-            if pending_bytes + draft.cost > self._settings.max_pending_bytes:
+            if pending_bytes + cost > self._settings.max_pending_bytes:
                 raise LanternError("queue_full", "too much is unacknowledged: flush, and try again")
-            self._added_bytes += draft.cost
-            self._inbox.append(draft)
-            if len(self._inbox) == 1:  # All that is added before the loop's turn shares a request.
+            if not self._inbox:  # All that is added before the loop's turn shares a request.
                 self.loop.call_soon_threadsafe(self._advance)
+            self._added_bytes += cost
+            self._inbox += drafts
 
     async def flush(self) -> None:
         while self._added_bytes > self._settled_bytes:

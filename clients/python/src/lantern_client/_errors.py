@@ -1,8 +1,8 @@
 import logging
 from collections.abc import Mapping, Sequence
-from typing import Any, Self
+from typing import Any
 
-from ._values import Reset
+from ._values import Receipt, Reset
 
 logger = logging.getLogger("lantern_client")
 
@@ -47,10 +47,22 @@ class ResetError(LanternError):
             f"{reset.topic}: events were missed ({reset.reason}); reload your state and subscribe"
             f" from {reset.cursor}, or pass resets=True to get resets among the events",
         )
+        self.args = (reset,)  # Pickling calls the class with these.
         self.reset = reset
 
-    def __reduce__(self) -> tuple[type[Self], tuple[Reset]]:
-        return type(self), (self.reset,)
+
+class IncompleteError(LanternError):
+    """`publish_all` has stopped, perhaps after storing some of its events."""
+
+    def __init__(self, message: str, results: Sequence[Receipt | LanternError]) -> None:
+        super().__init__("incomplete", message)
+        self.args = message, results
+        self.results = results
+        """The outcome of each of the first events, in order. No later event was sent."""
+
+    @property
+    def may_be_stored(self) -> bool:
+        return bool(self.results)
 
 
 def refusal_of(topic: str, failure: Mapping[str, Any]) -> LanternError:

@@ -23,6 +23,8 @@ def read_frame(text: str) -> Frame:
         data, at = _value(text, start.end())
         frame = {"type": "event", "topic": start[1], "seq": int(start[2]), "data": data}
         frame[DATA_TEXT] = text[start.end() : at]
+        if text[at:] == "}":
+            return frame
     while name := _NAME(text, at):
         frame[name[1]], at = _value(text, name.end())
         if name[1] == "data":

@@ -1,13 +1,15 @@
 import asyncio
 import os
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Future
-from typing import Self, Unpack
+from typing import Self, Unpack, cast
 from weakref import WeakSet
 
 from ._dispatcher import Dispatcher
 from ._drafts import RESET, Draft, PublishOptions
+from ._errors import IncompleteError, LanternError
+from ._groups import grouped
 from ._publisher_base import PublisherBase
 from ._values import Receipt
 
@@ -39,13 +41,34 @@ class Publisher(PublisherBase):
 
         The future cannot be cancelled. Its callbacks run on the sending thread, and must not block.
         """
-        future = Future[Receipt]()
+        future: Future[Receipt] = Future()
         future.set_running_or_notify_cancel()
         draft = Draft(topic, data, options, self._settings.timeout, future)
-        with self._lock:
-            self._require_open()
-            (self._dispatcher or self._start()).add(draft)
+        self._add([draft], draft.cost)
         return future
+
+    def publish_all(self, events: Iterable[tuple[str, object]]) -> list[Receipt]:
+        """Publishes any number of pairs of a topic and data, as fast as the cluster takes them.
+
+        Whatever stops it raises `IncompleteError`, which says how far it came.
+        """
+        _require_may_block()
+        results: list[Receipt | LanternError] = []
+        groups = grouped(events, self._settings)
+        try:
+            upcoming = next(groups, None)
+            while group := upcoming:
+                self._add(group.drafts, group.cost)
+                try:
+                    upcoming = next(groups, None)  # It is encoded while this one is on its way.
+                finally:
+                    results += (latest := group.wait())
+                for result in latest:
+                    if isinstance(result, LanternError):
+                        raise result
+        except Exception as cause:
+            raise IncompleteError(repr(cause), results) from cause
+        return cast(list[Receipt], results)
 
     def reset(self, topic: str, **options: Unpack[PublishOptions]) -> Receipt:
         """Tells a topic's viewers to reload. It takes the next number, or any higher `seq`."""
@@ -69,6 +92,11 @@ class Publisher(PublisherBase):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _add(self, drafts: list[Draft], cost: int) -> None:
+        with self._lock:
+            self._require_open()
+            (self._dispatcher or self._start()).add(drafts, cost)
 
     def _start(self) -> Dispatcher:
         self._dispatcher = Dispatcher(self._settings, asyncio.new_event_loop())
