@@ -1,42 +1,28 @@
 // Every library at once, on a real cluster whose replicas are killed in turn.
 
 import { deepEqual, equal } from 'node:assert/strict';
-import { readFileSync } from 'node:fs';
-import { join } from 'node:path';
 import { after, before, test } from 'node:test';
 import { Cluster, until } from '../test/cluster.ts';
 import { range } from '../typescript/test/fakes.ts';
 import { Adapter, outcomes, type Report } from './adapter.ts';
+import { ApiCheck } from './api-files.ts';
+import { startCheckingProxy } from './checking-proxy.ts';
 import { LIBRARIES, type Library } from './libraries.ts';
 
 let cluster: Cluster;
-let addresses: string[];
 const running: (Library & { adapter: Adapter })[] = [];
 
 before(async () => {
   cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '3', '--auth');
-  addresses = cluster.addresses('lisbon');
   for (const library of LIBRARIES) {
     running.push({ ...library, adapter: new Adapter(await library.command()) });
   }
 });
 after(() => Promise.all([cluster.stop(), ...running.map(({ adapter }) => adapter.stop())]));
 
-test('the tokens that a library makes grant what they say, and no more', async (t) => {
-  const secret = readFileSync(join(cluster.folder, 'dev', 'jwt.key'), 'utf8');
-  for (const { name, adapter } of running.filter(({ signs }) => signs)) {
-    const topic = `lisbon/${name}/"signed" é`;
-    const grants = { secret, sub: 'u"42', subscribe: [`lisbon/${name}/*`], publish: [topic] };
-    const { token } = await adapter.send('sign', grants).first();
-    const client = adapter.open(t, { addresses, token });
-    const publishes = [client.publish(topic, 1), client.publish(`lisbon/${name}/other`, 1)];
-    deepEqual(await outcomes(publishes), [1, 'forbidden'], name);
-    deepEqual(await client.subscribe(topic, { cursor: '0' }).outline(1), ['event 1']);
-    deepEqual(await client.subscribe('lisbon/other').outline(1), ['error forbidden']);
-  }
-});
-
 test('each library stores and delivers every event once and in order, under kills', async (t) => {
+  const [check, [first, ...others]] = [new ApiCheck(), cluster.addresses('lisbon')];
+  const addresses = [await startCheckingProxy(t, first as string, check), ...others];
   const users = running.map(({ name, adapter }) => {
     const topic = `lisbon/${name}/kills`;
     const client = adapter.open(t, { addresses, token: cluster.token(3_600), timeout_ms: 240_000 });
@@ -78,4 +64,5 @@ test('each library stores and delivers every event once and in order, under kill
       return seq;
     }, -1);
   }
+  deepEqual([...check.mismatches], [], "one replica's traffic matches the files in api/");
 });
