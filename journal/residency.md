@@ -40,7 +40,7 @@ The planner moves lanes to the neighbour in the building, which relieves nothing
 
 ## No cost without a list
 
-The simulator played the same 34 seeds before and after the change: 24 of random faults, 6 with columns and 4 with changing files. Every count in its output was the same. Two of the last four failed at the same millisecond on both sides, with two pullers for one lane.
+The simulator played the same 34 seeds before and after the change: 24 of random faults, 6 with columns and 4 with changing files. Every count in its output was the same. Two of the last four failed at the same millisecond on both sides, with two pullers for one lane. In the one that was traced, a new replica had started before the old puller's file listed it, so the two could not hear each other.
 
 ## What the console got wrong
 

@@ -130,8 +130,7 @@ class ResidencyTest {
                 instanceof Outcome.Stored);
     world.hosts().forEach(host -> files.give(host, () -> narrow));
     files.start(world.runFor(ofSeconds(6)).in(UNLISTED).getFirst().kill(), narrow);
-    world.settle();
-    assertTrue(world.hosts().stream().allMatch(it -> it.running().keeps(HOME)));
+    assertTrue(world.hosts().stream().allMatch(it -> it.running().keeps(HOME))); world.settle();
     assertFalse(judge.filesOf(HOME, in(UNLISTED)).isEmpty());
 
     files.apply(narrow);
