@@ -69,7 +69,7 @@ class ResidencyConfigTest {
           Predicate<Config> knows = it -> it.topology().has(region) && it.topology().has(home);
           Predicate<Config> allows = it -> it.residency().allows(region, home);
           boolean isKept =
-              knows.test(from) || knows.test(to)
+              (knows.test(from) || knows.test(to))
                   ? knows.and(allows).test(from) || knows.and(allows).test(to)
                   : allows.test(from) && allows.test(to);
           assertEquals(isKept, allows.test(held), home + " in " + region + " of " + change);

@@ -130,7 +130,8 @@ class ResidencyTest {
                 instanceof Outcome.Stored);
     world.hosts().forEach(host -> files.give(host, () -> narrow));
     files.start(world.runFor(ofSeconds(6)).in(UNLISTED).getFirst().kill(), narrow);
-    assertTrue(world.hosts().stream().allMatch(it -> it.running().keeps(HOME))); world.settle();
+    assertTrue(world.hosts().stream().allMatch(it -> it.running().keeps(HOME)));
+    world.settle();
     assertFalse(judge.filesOf(HOME, in(UNLISTED)).isEmpty());
 
     files.apply(narrow);
