@@ -101,7 +101,7 @@ public final class Witnesses implements Endpoint {
 
   private void answer(Link link, long nowNanos) {
     if (!topology.has(link.peer())
-        || !topology.keeps(home, topology.regionOf(link.peer()))
+        || !topology.homesKeptIn(home).contains(topology.regionOf(link.peer()))
         || askers.contains(link)) {
       link.close();
       return;
