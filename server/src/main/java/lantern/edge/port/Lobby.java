@@ -10,6 +10,9 @@ import java.util.function.Consumer;
  * Where one thread's new sockets wait to be started. Those who have begun go first, so a storm
  * waits here, where it costs nothing, and not in front of the clients that stayed. Sockets that are
  * surely viewers' have a line of their own, which publishers do not wait behind.
+ *
+ * <p>Under TLS many viewers cannot be told from publishers. So the other line is served from both
+ * ends in turn: a publisher that comes after a storm does not wait it out, and nobody starves.
  */
 final class Lobby<T> {
   /** However busy the thread is, some sockets start this often. */
@@ -29,6 +32,7 @@ final class Lobby<T> {
   private long startedNanos;
   private long paceSinceNanos;
   private long viewersStarted;
+  private boolean isNewestsTurn;
 
   Lobby(int startsAtATime, Consumer<T> start, Consumer<T> sendAway, long nowNanos) {
     this.startsAtATime = startsAtATime;
@@ -55,9 +59,15 @@ final class Lobby<T> {
     for (int i = 0; i < startsAtATime && !isEmpty(); i++) {
       boolean isViewersTurn = others.isEmpty() || (i % 2 == 1 && !viewers.isEmpty());
       if (isViewersTurn) viewersStarted++;
-      start.accept((isViewersTurn ? viewers : others).removeFirst());
+      start.accept(isViewersTurn ? viewers.removeFirst() : takeOther());
     }
     sendSurplusAway(nowNanos);
+  }
+
+  private T takeOther() {
+    T socket = isNewestsTurn ? others.removeLast() : others.removeFirst();
+    isNewestsTurn = !isNewestsTurn;
+    return socket;
   }
 
   /** They can be trying another replica, for the time that they would wait here in vain. */

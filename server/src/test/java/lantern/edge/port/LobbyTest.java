@@ -32,6 +32,16 @@ class LobbyTest {
   }
 
   @Test
+  void aPublisherDoesNotWaitOutAStormThatLooksLikePublishers() {
+    arrive("unknown", 5000);
+    work(10, false);
+    started.clear();
+    arrive("publisher", 1);
+    work(1, false);
+    assertEquals(List.of("unknown10", "publisher0"), started);
+  }
+
+  @Test
   void aStormThatWillStartInTimeIsKept() {
     arrive("viewer", 10_000);
     work(5000, false);
