@@ -223,11 +223,15 @@ public final class ClientPort implements AutoCloseable {
    * @param mean see {@link Spreading}; called on the port's threads, so it must not block
    */
   public void spreadViewers(Supplier<OptionalLong> mean) {
+    Parts parts = shards.getFirst().parts;
     var spreading = new Spreading();
     var random = new SplittableRandom();
     Runnable review =
         () -> {
-          for (long left = spreading.toSendAway(viewers(), mean.get()); left > 0; left--) {
+          int replicas = parts.topology().replicas(parts.region()).size();
+          for (long left = spreading.toSendAway(viewers(), mean.get(), replicas);
+              left > 0;
+              left--) {
             Shard shard = shards.get(random.nextInt(limits.shards()));
             shard.loop.execute(() -> shard.subscribers.move(1));
           }

@@ -11,7 +11,10 @@ final class Spreading {
   private static final int MOST_A_SECOND = 50;
 
   /** A surplus of no more than this is not worth a reconnection. */
-  private static final int FEW = 20;
+  private static final int FEW = 3;
+
+  /** All the surpluses that are left may be missing from one replica. This bounds their sum. */
+  private static final int MISSING_PART_OF_MEAN = 10;
 
   /** A viewer that is sent away has connected again by then. */
   private static final int REVIEW_SECONDS = 5;
@@ -30,7 +33,7 @@ final class Spreading {
    *
    * @param mean of the region's replicas; empty unless all are well
    */
-  long toSendAway(long viewers, OptionalLong mean) {
+  long toSendAway(long viewers, OptionalLong mean, int replicas) {
     if (mean.isEmpty()) {
       calmSeconds = 0;
       triesLeft = TRIES;
@@ -40,7 +43,7 @@ final class Spreading {
     if (triesLeft == 0 || ++calmSeconds < CALM_SECONDS) return 0;
     // Those who have come since then were sent here by choice.
     long surplus = Math.min(viewers, viewersInTrouble) - mean.getAsLong();
-    if (surplus <= Math.max(FEW, mean.getAsLong() / 100)) {
+    if (surplus <= Math.max(FEW, mean.getAsLong() / MISSING_PART_OF_MEAN / replicas)) {
       triesLeft = 0;
       return 0;
     }

@@ -21,6 +21,15 @@ class SpreadingTest {
   }
 
   @Test
+  void smallSurplusesDoNotAddUpToAHalfEmptyReplica() {
+    for (int run = 0; run < 200; run++) {
+      long[] viewers = {120, 120, 0};
+      play(viewers, 120, from -> (from + random.nextInt(1, 3)) % 3);
+      assertTrue(viewers[2] >= 55, Arrays.toString(viewers));
+    }
+  }
+
+  @Test
   void aNewReplicaAmongFortyGetsViewersFromABalancerThatPrefersIt() {
     long[] viewers = new long[40];
     Arrays.fill(viewers, 1, 40, 11_000);
@@ -38,11 +47,11 @@ class SpreadingTest {
     var spreading = new Spreading();
     for (int second = 0; second < 100; second++) {
       var mean = second % 10 == 0 ? OptionalLong.empty() : OptionalLong.of(100);
-      assertEquals(0, spreading.toSendAway(300, mean));
+      assertEquals(0, spreading.toSendAway(300, mean, 3));
     }
-    spreading.toSendAway(0, OptionalLong.empty());
+    spreading.toSendAway(0, OptionalLong.empty(), 3);
     for (int second = 0; second < 100; second++)
-      assertEquals(0, spreading.toSendAway(300, OptionalLong.of(100)));
+      assertEquals(0, spreading.toSendAway(300, OptionalLong.of(100), 3));
   }
 
   /** Returns how many were moved, from the end of some trouble. */
@@ -53,7 +62,9 @@ class SpreadingTest {
     for (int second = 0; second <= seconds; second++) {
       for (int i = 0; i < viewers.length; i++) {
         long count =
-            replicas.get(i).toSendAway(viewers[i], second == 0 ? OptionalLong.empty() : mean);
+            replicas
+                .get(i)
+                .toSendAway(viewers[i], second == 0 ? OptionalLong.empty() : mean, viewers.length);
         moved += count;
         viewers[i] -= count;
         for (; count > 0; count--) viewers[balancer.applyAsInt(i)]++;
