@@ -41,6 +41,7 @@ public final class Delivery {
 
   final TopicFeeds feeds;
   final LatestValues values;
+  final Broadcasts broadcasts = new Broadcasts();
 
   /** For each session, its subscriptions that have something to send. */
   final LinkedQueues<Subscription> due = new LinkedQueues<>();
@@ -123,6 +124,7 @@ public final class Delivery {
     if (nowNanos - nextTickNanos >= 0) tick();
     else takeNews();
     int others = lines.giveTurns(nowNanos);
+    broadcasts.work(false, nowNanos);
     feeds.setBusy(lines.hasLive() && tails.isStrained(liveWaitNanos));
     tails.fitBudget(nowNanos);
     narrowReplays.start(others);
@@ -208,11 +210,12 @@ public final class Delivery {
     // Keeps to the grid, so that an owner who calls once a tick, a little early or late, misses
     // none.
     nextTickNanos += ((nowNanos - nextTickNanos) / TICK.toNanos() + 1) * TICK.toNanos();
-    boolean idle = lines.areEmpty() && !isLingering() && roundsOwed == 0;
+    boolean idle = lines.areEmpty() && !isLingering() && roundsOwed == 0 && broadcasts.isIdle();
     if (idle || ticks == 0) tails.age(idle, liveWaitNanos, nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
     values.tick(nowNanos);
     usage.settle();
+    broadcasts.work(true, nowNanos);
     postponed.forEach(Subscription::retry);
     postponed.clear();
     ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));

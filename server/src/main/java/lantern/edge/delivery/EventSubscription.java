@@ -97,7 +97,7 @@ final class EventSubscription extends Subscription {
     if (first == null || !isAnswered()) return;
     long before = seq;
     for (Frame.Published frame;
-        (frame = feed.after(epoch, seq)) != null && session.hasRoomFor(frame.data()); ) {
+        (frame = feed.after(epoch, seq)) != null && maySend(frame.data()); ) {
       send(frame);
     }
     session.timeLiveEvents(first, seq - before);
@@ -117,7 +117,7 @@ final class EventSubscription extends Subscription {
         }
         if (events.isEmpty()) return postpone(ErrorCode.OVERLOADED, nowNanos);
         int next = (int) (seq + 1 - events.getFirst().seq());
-        while (next < events.size() && session.hasRoomFor(events.get(next).data())) {
+        while (next < events.size() && maySend(events.get(next).data())) {
           send(new Frame.Published(feed, events.get(next++), nowNanos));
         }
         if (next < events.size()) return true;

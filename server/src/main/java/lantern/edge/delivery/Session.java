@@ -286,6 +286,10 @@ public final class Session extends Bag.Member {
     return user instanceof String name ? name : null;
   }
 
+  Broadcasts broadcasts() {
+    return delivery.broadcasts;
+  }
+
   Topics topics() {
     return delivery.topics;
   }

@@ -115,10 +115,14 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
     if (isCaughtUp() && page == null) {
       state = IDLE;
       noteCaughtUp();
+      session.broadcasts().passTurnOn(this);
       return;
     }
     passMilestone();
-    if (page != null || hasNextInMemory()) {
+    if (session.broadcasts().holdsBack(this)) {
+      releasePage();
+      state = READING;
+    } else if (page != null || hasNextInMemory()) {
       becomeDue();
     } else {
       state = READING;
@@ -189,6 +193,7 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   void end() {
     if (state != IDLE) noteCaughtUp();
     state = ENDED;
+    session.broadcasts().forget(this);
     dropPage();
   }
 
@@ -219,6 +224,12 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
       session.postpone(this);
     }
     return false;
+  }
+
+  /** If so, the caller must send it. */
+  final boolean maySend(byte[] data) {
+    return session.hasRoomFor(data)
+        && session.broadcasts().tryStart(this, data.length, session.nowNanos());
   }
 
   final void releasePage() {

@@ -126,7 +126,7 @@ final class ValueWatch extends Subscription {
     Cursor at = latest.at();
     if (isResting || !at.epoch().equals(feed.epoch()) || !lacks(at.seq())) return true;
     byte[] data = latest instanceof Frame.Value value ? value.data() : NO_DATA;
-    if (!session.hasRoomFor(data)) return false;
+    if (!maySend(data)) return false;
     epoch = feed.epoch();
     seq = at.seq();
     session.deliver(feed, latest, data);

@@ -204,6 +204,11 @@ abstract class Subscriber extends Client implements Outlet {
   }
 
   @Override
+  public boolean isLosingPackets() {
+    return Transport.isLosingPackets(wire.channel());
+  }
+
+  @Override
   public boolean flush() {
     return wire.flush();
   }

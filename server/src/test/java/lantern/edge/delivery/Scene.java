@@ -100,6 +100,8 @@ final class Scene {
     final Session session = delivery.open(this, nowNanos);
     final List<Frame> frames = new ArrayList<>();
     int writes;
+    boolean isLosingPackets;
+    boolean stallsOnEvents;
     private int unflushed;
     private boolean stalled;
 
@@ -127,8 +129,14 @@ final class Scene {
     }
 
     @Override
+    public boolean isLosingPackets() {
+      return isLosingPackets;
+    }
+
+    @Override
     public void send(Frame frame) {
       frames.add(frame);
+      stalled |= stallsOnEvents && frame instanceof Frame.Published;
       unflushed++;
     }
 

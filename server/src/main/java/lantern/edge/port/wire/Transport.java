@@ -12,7 +12,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /** All that differs between Linux and other systems. */
@@ -25,6 +24,11 @@ public enum Transport {
    * small send buffer, it leaves a distant client as much in flight as its window allows.
    */
   private static final long UNSENT_MAX_BYTES = 4 * 1024;
+
+  private static final int TCP_CA_OPEN = 0;
+
+  /** A client that has acknowledged nothing for so long has vanished, and loads no network. */
+  private static final int GONE_AFTER_MILLIS = 3000;
 
   /** How Netty is told to set no limit. */
   private static final int ALL_SOCKETS = 0;
@@ -88,6 +92,13 @@ public enum Transport {
     } else {
       write.run();
     }
+  }
+
+  /** A count of packets sent again would miss those that this host's own queue drops. */
+  public static boolean isLosingPackets(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel epoll && epoll.isOpen())) return false;
+    var info = epoll.tcpInfo();
+    return info.caState() != TCP_CA_OPEN && info.lastAckRecv() < GONE_AFTER_MILLIS;
   }
 
   public static void limitUnsentBytes(Channel channel) {
