@@ -60,13 +60,6 @@ public enum Transport {
     };
   }
 
-  public Class<? extends Channel> socketType() {
-    return switch (this) {
-      case EPOLL -> EpollSocketChannel.class;
-      case NIO -> NioSocketChannel.class;
-    };
-  }
-
   static @Nullable DirectSocket socketOf(Channel channel) {
     return channel instanceof EpollSocketChannel epoll ? new DirectSocket(epoll.fd()) : null;
   }
