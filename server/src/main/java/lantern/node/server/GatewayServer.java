@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lantern.base.access.Origins;
@@ -46,7 +45,6 @@ public final class GatewayServer implements LiveConfig.Subject {
   private final FirstSearch search;
   private final ClientPort port;
   private final GatewayAdmin admin;
-  private final BooleanSupplier isWarm;
   private volatile boolean stopping;
 
   private GatewayServer(
@@ -57,7 +55,6 @@ public final class GatewayServer implements LiveConfig.Subject {
     var config = Server.inherited(file, region, new ReplicaId(name), security);
     this.live = new LiveConfig(config, file, region, Optional.empty());
     security.adopt(config);
-    this.isWarm = WarmUp.start(config);
     topology = config.topology();
     links = linksOf(config, region, name, security, this::census);
     var upstream = links.core;
@@ -179,7 +176,6 @@ public final class GatewayServer implements LiveConfig.Subject {
                           + "their peer ports, and peer_tls"));
     }
     if (!security.hasKeys()) return Optional.of("it has no token keys; check auth.jwks_url");
-    if (!isWarm.getAsBoolean()) return Optional.of("it is warming up");
     return search.notReady(System.nanoTime());
   }
 

@@ -15,7 +15,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -80,7 +79,6 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   private volatile Voters voters = Voters.NONE;
   private volatile Epoch epoch = Epoch.NONE;
   private volatile int dismissalsPerSecond;
-  private volatile BooleanSupplier isWarm = () -> true;
   private volatile List<Region> reachable = List.of();
   private volatile Set<LaneId> served = Set.of();
   private long showAtNanos = System.nanoTime();
@@ -209,11 +207,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
 
   @Override
   public boolean isReady() {
-    return ready && isWarm.getAsBoolean();
-  }
-
-  void notReadyUntil(BooleanSupplier isWarm) {
-    this.isWarm = isWarm;
+    return ready;
   }
 
   SealDesk seals() {

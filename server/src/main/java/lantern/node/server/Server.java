@@ -87,7 +87,6 @@ public final class Server implements LiveConfig.Subject {
     var book = AddressBook.read(addressFile, hostsIn(config), ADDRESS_WRITER);
     var binding = new Binding(bindHost, book);
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
-    var isWarm = WarmUp.start(config);
     disk = Disk.open(data, config.cluster(), self, topology, core::wake);
     book.keepIn(addressFile);
     record.save(config);
@@ -104,7 +103,6 @@ public final class Server implements LiveConfig.Subject {
     others = OtherColumns.start(config, self, disk.column(), security.peerTls(), book);
     replica =
         new RunningReplica(core, config, self, disk, indexes, others, security.peerTls(), book);
-    replica.notReadyUntil(isWarm);
     var taken = others.map(OtherColumns::upstream);
     var sources = Stream.concat(taken.stream(), Stream.of(indexes.topics()));
     var topics = new ServedTopics(System::nanoTime, sources.toArray(TopicSource[]::new));
