@@ -33,6 +33,11 @@ final class AdmissionWindow {
   /** Before the first answer there is no rate to go by, so a burst of this much passes whole. */
   private static final long UNMEASURED_BYTES = 2560 << 10;
 
+  /**
+   * A cold home's first answers say little of its rate, so that lasts until so much has gone in.
+   */
+  private static final long FIRST_BYTES = 1 << 20;
+
   /** With less than this inside, a door makes no queue worth the name. */
   private static final long NO_QUEUE_BYTES = 32 << 10;
 
@@ -75,6 +80,7 @@ final class AdmissionWindow {
 
   private long baseNanos;
   private long insideBytes;
+  private long admittedBytes;
   private long overloadedUntilNanos;
 
   /** When answers last took about the base. */
@@ -172,6 +178,7 @@ final class AdmissionWindow {
     if (insideBytes == 0) shortfall.clear(nowNanos);
     var entry = new Entry(nowNanos, insideBytes, !isOverloaded(nowNanos));
     insideBytes += bytes;
+    admittedBytes += bytes;
     return entry;
   }
 
@@ -229,7 +236,7 @@ final class AdmissionWindow {
   }
 
   private long calmBytes(long nowNanos) {
-    if (!hasBeenAnswered) return UNMEASURED_BYTES;
+    if (!hasBeenAnswered || admittedBytes < FIRST_BYTES) return UNMEASURED_BYTES;
     double latestRate = Math.max(rate, rounds.storedRateSoFar(shortfall.movedAtNanos()));
     return (isAbroad ? CALM_FLOOR_ABROAD_BYTES : FLOOR_BYTES)
         + (long) (latestRate * calmNanos())

@@ -45,8 +45,7 @@ final class HostJudge {
       Waits waits, long runningWaitNanos, Set<String> gainsOn, int duties, boolean isDiskHung) {}
 
   void judge(OwnFigures own, Usual usual, long nowNanos) {
-    boolean isStarved = cause != Stall.NONE && Slowness.isStarved(own, usual);
-    lag.note(own, usual, behind.holds(), isStarved, nowNanos);
+    lag.note(own, usual, behind.holds(), Slowness.isStarved(own, usual), nowNanos);
     // Work waits longer on the first to start on a backlog, and on the last to finish it.
     slowness.note(own, usual, lag.isCatchingUp(), nowNanos);
     // On a well replica, viewers that lag are a hot topic's, and would lag on any other too.

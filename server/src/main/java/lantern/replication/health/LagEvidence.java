@@ -16,6 +16,9 @@ final class LagEvidence {
   /** Among strained neighbours any replica's lanes may be late for a while, sick or not. */
   private static final Limit LAG_AMONG_STRAINED = new Limit(4, MILLISECONDS.toNanos(2000));
 
+  /** The usual lag is mostly distance, and a starved host's viewers need not wait twice that. */
+  private static final Limit LAG_WHILE_STARVED = new Limit(1, MILLISECONDS.toNanos(300));
+
   /** Time enough to catch up after a pause, or after a split has healed. */
   private static final long PROVEN_IN_NANOS = MILLISECONDS.toNanos(2000);
 
@@ -64,6 +67,11 @@ final class LagEvidence {
       if (key.equals(Waits.VIEWERS)) viewersNanos = excessNanos(key, own, usual, LAG, nowNanos);
       else lanesNanos = Math.max(lanesNanos, excessNanos(key, own, usual, lanesLimit, nowNanos));
     }
+    long usualNanos = usual.median().lagNanos(Waits.VIEWERS);
+    if (isStarved
+        && usualNanos < BACKLOG_NANOS
+        && own.lagNanos().get(Waits.VIEWERS) instanceof Long nanos)
+      viewersNanos = Math.max(viewersNanos, LAG_WHILE_STARVED.excessNanos(nanos, usualNanos));
     long worstNanos = Math.max(0, Math.max(lanesNanos, viewersNanos));
     isOverLimit = worstNanos > 0;
     int haste = isStarved && worstNanos > recentExcess.nanos() ? STARVED_HASTE : 1;

@@ -24,6 +24,9 @@ final class Vitals {
   private static final long HUNG_NANOS = MILLISECONDS.toNanos(1500);
   private static final long STAYS_HUNG_NANOS = SECONDS.toNanos(2);
 
+  /** A slow disk is not hung while it may be doing fsyncs that no log shows, as in a rotation. */
+  private static final int HUNG_SYNCS = 3;
+
   /** A lane's lag falls by more than this only while it clears a backlog. */
   private static final long GAIN_NANOS = MILLISECONDS.toNanos(200);
 
@@ -108,7 +111,9 @@ final class Vitals {
     // While the process stood still, the disk's threads did too.
     long elapsedNanos = Math.min(nowNanos - tickedAtNanos, Pauses.USUAL_GAP_NANOS);
     disk.note(diskWatch.waitNanos(elapsedNanos), elapsedNanos);
-    if (diskWatch.stillNanos() > HUNG_NANOS) hungUntilNanos = nowNanos + STAYS_HUNG_NANOS;
+    long hungNanos =
+        Math.clamp(HUNG_SYNCS * diskWatch.lastSyncNanos(), HUNG_NANOS, HUNG_SYNCS * HUNG_NANOS);
+    if (diskWatch.stillNanos() > hungNanos) hungUntilNanos = nowNanos + STAYS_HUNG_NANOS;
     tickedAtNanos = nowNanos;
     isSampleDue = true;
   }

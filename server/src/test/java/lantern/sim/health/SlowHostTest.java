@@ -273,6 +273,19 @@ class SlowHostTest {
   }
 
   @Test
+  void aStarvedOneDoesNotWaitUntilItsViewersLagTwiceTheDistance() {
+    begin(3);
+    region.forEach(it -> keepViewersBehind(it, ofMillis(650)));
+    var slow = region.getFirst();
+    keepViewersBehind(slow, ofMillis(1250));
+    assertAllStayReady(10);
+
+    SlowHost.begin(slow, ofMillis(40));
+
+    assertBelow(3000, world.runUntil("it is not ready", () -> !slow.process.isReady()).toMillis());
+  }
+
+  @Test
   void itsLagStaysNearTheTruthThoughItIsNeverLevel() {
     begin(3);
     region.getFirst().applyNanos = ofMillis(30).toNanos();
