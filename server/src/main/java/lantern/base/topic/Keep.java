@@ -1,5 +1,7 @@
 package lantern.base.topic;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 
 /** The limits on kept values: events that watchers still get after they have expired. */
@@ -13,6 +15,11 @@ public final class Keep {
   private static final int OVERHEAD_BYTES = 256;
 
   private Keep() {}
+
+  /** The 16 bits that stand for a project beside its values, on disk too. */
+  public static char tagOf(String project) {
+    return Sha256.of(project.getBytes(UTF_8)).getChar();
+  }
 
   /** What a value with so much data counts as, against {@link #HOME_BYTES}. */
   public static int costBytes(int dataBytes) {
