@@ -33,9 +33,7 @@ final class AdmissionWindow {
   /** Before the first answer there is no rate to go by, so a burst of this much passes whole. */
   private static final long UNMEASURED_BYTES = 2560 << 10;
 
-  /**
-   * A cold home's first answers say little of its rate, so that lasts until so much has gone in.
-   */
+  /** Slow first answers may be a cold home's. Then that lasts until so much has gone in. */
   private static final long FIRST_BYTES = 1 << 20;
 
   /** With less than this inside, a door makes no queue worth the name. */
@@ -236,7 +234,8 @@ final class AdmissionWindow {
   }
 
   private long calmBytes(long nowNanos) {
-    if (!hasBeenAnswered || admittedBytes < FIRST_BYTES) return UNMEASURED_BYTES;
+    boolean isCold = admittedBytes < FIRST_BYTES && baseNanos > CALM_SLACK_NANOS;
+    if (!hasBeenAnswered || isCold) return UNMEASURED_BYTES;
     double latestRate = Math.max(rate, rounds.storedRateSoFar(shortfall.movedAtNanos()));
     return (isAbroad ? CALM_FLOOR_ABROAD_BYTES : FLOOR_BYTES)
         + (long) (latestRate * calmNanos())

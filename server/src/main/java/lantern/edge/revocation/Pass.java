@@ -1,17 +1,12 @@
 package lantern.edge.revocation;
 
 import java.util.List;
-import lantern.base.access.Verdict;
 import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
 import lantern.edge.revocation.RequestPasses.Ruling;
 
 /** One client's use of a token, for as long as a revocation must reach it. */
 public abstract class Pass {
-  static final Verdict.Refused TOO_OLD =
-      new Verdict.Refused(
-          "the token's iat is from before this cluster was formed or restored; get another");
-
   final TokenId id;
   List<KeyInUse> keys = List.of();
   final long waitsUntilNanos;

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import lantern.base.access.Verdict;
 import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
 
@@ -36,8 +35,10 @@ public final class RequestPasses {
     UNKNOWN;
 
     /** What the holder of a token that is revoked or too old is told. */
-    public Verdict.Refused refusal() {
-      return this == TOO_OLD ? Pass.TOO_OLD : Verdict.REVOKED;
+    public String cause() {
+      return this == TOO_OLD
+          ? "the token's iat is from before this cluster was formed or restored; get another"
+          : "the token has been revoked; get another";
     }
   }
 

@@ -14,7 +14,6 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import lantern.base.access.Verdict;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.identity.RevocationKey;
@@ -106,9 +105,9 @@ public final class Revocations {
   /**
    * Lets a session use only the homes that are known not to have revoked a token.
    *
-   * @param onRevoked must end the session. It may run before this returns
+   * @param onRevoked is given the cause, and must end the session. It may run before this returns
    */
-  public Pass guard(TokenId id, Session session, Consumer<Verdict.Refused> onRevoked) {
+  public Pass guard(TokenId id, Session session, Consumer<String> onRevoked) {
     session.awaitClearance();
     var pass =
         new Pass(this, id, PATIENCE_NANOS) {
@@ -121,7 +120,7 @@ public final class Revocations {
           void revoked() {
             close();
             meters.refused.increment();
-            onRevoked.accept(whyVoid().refusal());
+            onRevoked.accept(whyVoid().cause());
           }
         };
     open(pass);
