@@ -106,6 +106,8 @@ public interface LaneIndex {
   /** What the lane's kept values count as. */
   long keptBytes();
 
+  long keptBytesOf(String project);
+
   /** What that topic's kept value counts as, or 0. For work being prepared. */
   int keptBytes(Topic topic);
 

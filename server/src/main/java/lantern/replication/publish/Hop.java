@@ -82,7 +82,7 @@ final class Hop {
     pump(heavy, TrafficClass.HEAVY, nowNanos);
     // Between regions a burst may well take a second, while the link's rate is being found.
     if (tunnel == null && nextId > firstId && backlog.needsSweep(!hasWaiting(), nowNanos)) {
-      refuseIf(it -> ProposalQueueLimit.isOverdue(it.proposal, nowNanos));
+      refuseIf(it -> backlog.isOverdue(it.proposal, nowNanos));
     }
     return hasWaiting();
   }

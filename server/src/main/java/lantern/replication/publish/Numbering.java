@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Numbers the events of one entry, on a worker. */
 final class Numbering {
   /** What a lane's leader may refuse a topic by. */
-  record Limits(TopicThrottle throttle, Rations keys, Rations topics, Rations keptBytes) {}
+  record Limits(TopicThrottle throttle, Rations keys, Rations topics, KeptRoom keptBytes) {}
 
   /**
    * An entry's body, and the answers that become true if it commits.

@@ -15,8 +15,6 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneIndex.Prepared;
 import lantern.base.log.Room;
-import lantern.base.meter.Usage;
-import lantern.base.topic.Keep;
 import lantern.replication.consensus.Appender;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +44,7 @@ final class Sequencer {
   private final Consumer<Proposal> notStored;
   private final int projectBatchBytes;
   private final FairQueue<String, Proposal> waiting = new FairQueue<>();
-  private final ProposalQueueLimit backlog = new ProposalQueueLimit();
+  private final ProposalQueueLimit backlog = ProposalQueueLimit.forLeader();
 
   /** Used by the worker, so only between batches here. */
   private final Numbering.Limits limits;
@@ -74,17 +72,15 @@ final class Sequencer {
             new TopicThrottle(),
             new Rations(lane.index()::keys, homeLanes, nowNanos),
             new Rations(lane.index()::topics, homeLanes, nowNanos),
-            new Rations(
-                () ->
-                    new Usage("kept_values", lane.index().keptBytes(), Keep.HOME_BYTES / homeLanes),
-                1,
-                nowNanos));
+            new KeptRoom(lane.index(), homeLanes));
   }
 
   void add(Proposal proposal) {
     if (waiting.isEmpty()) backlog.clear();
-    if (!proposal.project.equals(lastProject)) sharedUntilNanos = proposal.deadlineNanos;
-    lastProject = proposal.project;
+    if (!proposal.project.equals(lastProject) && !proposal.drafts.getFirst().topic().isHidden()) {
+      sharedUntilNanos = proposal.deadlineNanos;
+      lastProject = proposal.project;
+    }
     waiting.add(proposal.project, proposal, proposal.sizeBytes);
     firstDeadlineNanos = Math.min(firstDeadlineNanos, proposal.deadlineNanos);
   }
@@ -158,12 +154,12 @@ final class Sequencer {
     limits.throttle().update(appender.room(), backlogged, nowNanos);
     limits.keys().update(nowNanos);
     limits.topics().update(nowNanos);
-    limits.keptBytes().update(nowNanos);
+    limits.keptBytes().update();
     var places =
         waiting.take(BATCH_BYTES, nowNanos < sharedUntilNanos ? projectBatchBytes : BATCH_BYTES);
     if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
       waiting
-          .takeIf(it -> ProposalQueueLimit.isOverdue(it, nowNanos))
+          .takeIf(it -> backlog.isOverdue(it, nowNanos))
           .forEach(it -> it.refuse(Refused.OVERLOADED));
     }
     var proposals = places.stream().map(place -> place.item().drafts).toList();
