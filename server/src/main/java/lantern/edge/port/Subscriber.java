@@ -129,7 +129,9 @@ abstract class Subscriber extends Client implements Outlet {
     expireWith(token.grant());
     maxTopics = token.grant().limits().topics();
     Pass earlier = pass;
-    pass = shard.revocations.guard(token.grant().id(), session, this::revoked);
+    pass =
+        shard.revocations.guard(
+            token.grant().id(), session, cause -> revoked(new Verdict.Refused(cause)));
     if (earlier != null) earlier.close();
     return this.session != null;
   }

@@ -2,6 +2,7 @@ package lantern.edge.port.protocol;
 
 import java.util.Optional;
 import lantern.base.access.Grant;
+import lantern.base.access.Verdict;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Freshness;
 import lantern.edge.delivery.ErrorCode;
@@ -35,7 +36,7 @@ public record RevokedTokens(RequestPasses passes, Freshness freshness) {
       case UNKNOWN ->
           Optional.of(
               freshness.of(home).cutOff() ? ErrorCode.HOME_UNREACHABLE : ErrorCode.NOT_READY);
-      case REVOKED, TOO_OLD -> throw Refusal.unauthorized(ruling.refusal());
+      case REVOKED, TOO_OLD -> throw Refusal.unauthorized(new Verdict.Refused(ruling.cause()));
     };
   }
 
