@@ -23,7 +23,6 @@ public sealed interface Verdict {
 
   Refused NO_TOKEN = new Refused("no token was sent; send one as Authorization: Bearer");
   Refused EXPIRED = new Refused("the token has expired; get another");
-  Refused REVOKED = new Refused("the token has been revoked; get another");
 
   /** It says nothing of the token. */
   Refused NO_KEYS = new Refused("the replica has no keys from auth.jwks_url yet; retry");

@@ -20,15 +20,16 @@ import lantern.base.topic.TopicEvent;
  * body       = version:1 [time] dictionary series*
  * time       = 0 (none) | millis crc32c:4
  * dictionary = 0 (none) | 1 blob (carried here) | 1 + the position of the entry that carried it
- * series     = topicDigest:16 firstSeq count [keepSeconds] blob{count}
+ * series     = topicDigest:16 firstSeq count [keep] blob{count}
+ * keep       = 0 (none) | seconds + 2^22 * the project's tag
  * blob       = (4 * length + 2 * isCompressed + hasKey) [keyDigest:12] bytes:length
  * </pre>
  *
  * A reset is a series of one blob with no bytes. Version 1 had none, and is otherwise the same.
  *
  * <p>Versions 3 and 4 have {@code time}, which is the leader's wall clock. Only version 3 has
- * {@code keepSeconds}, and 0 means none. Keeping applies to the series' last event, which is then
- * uncompressed, so that it can be read even where the dictionary is gone.
+ * {@code keep}. Keeping applies to the series' last event, which is then uncompressed, so that it
+ * can be read even where the dictionary is gone.
  */
 public final class Batch {
   static final byte VERSION = 4;
@@ -44,6 +45,7 @@ public final class Batch {
   static final int HAS_KEY = 1;
   static final int IS_COMPRESSED = 2;
   static final int FLAG_BITS = 2;
+  static final long KEEP_TAG_UNIT = 1 << 22;
 
   static final int MAX_DATA_BYTES = TopicEvent.MAX_DATA_BYTES;
   static final int MAX_DICTIONARY_DISTANCE = 1 << 19;
@@ -66,7 +68,7 @@ public final class Batch {
   public record Key(KeyDigest digest, long seq) {}
 
   /** An event that was published with {@code keep}. */
-  public record KeptEvent(TopicDigest topic, long seq, int seconds, byte[] data) {}
+  public record KeptEvent(TopicDigest topic, long seq, char projectTag, int seconds, byte[] data) {}
 
   /** Stored bytes: an event's data, or a dictionary. */
   record Blob(byte[] entry, int offset, int length, boolean isCompressed) {}
@@ -96,13 +98,13 @@ public final class Batch {
       var topic = new TopicDigest(in.getLong(), in.getLong());
       long firstSeq = number(in);
       long count = number(in);
-      long keepSeconds = version == KEEPING_VERSION ? number(in) : 0;
+      long keep = version == KEEPING_VERSION ? number(in) : 0;
       require(firstSeq > 0 && firstSeq < MAX_SEQ && count > 0 && count <= in.remaining());
       for (long seq = firstSeq, end = firstSeq + count; seq < end; seq += groups.getLast().count) {
         groups.add(takeGroup(in, topic, seq, end - seq));
       }
       var last = groups.getLast();
-      if (keepSeconds > 0) kept.add(lastEventOf(last, keepSeconds));
+      if (keep > 0) kept.add(lastEventOf(last, keep));
       if (isReset(last))
         groups.add(new Group(topic.resets(), firstSeq, 1, last.offset, last.length));
     }
@@ -201,14 +203,16 @@ public final class Batch {
     out.put((byte) rest);
   }
 
-  private KeptEvent lastEventOf(Group group, long keepSeconds) {
+  private KeptEvent lastEventOf(Group group, long keep) {
+    int seconds = (int) (keep % KEEP_TAG_UNIT);
     var in = bytesOf(group);
     for (int i = 1; i < group.count; i++) skipBlob(in);
     var blob = blob(in);
-    require(keepSeconds <= Keep.MAX_SECONDS && !blob.isCompressed);
+    require(seconds > 0 && seconds <= Keep.MAX_SECONDS && !blob.isCompressed);
     require(blob.length > 0 && blob.length <= Keep.MAX_DATA_BYTES);
     byte[] data = Arrays.copyOfRange(blob.entry, blob.offset, blob.offset + blob.length);
-    return new KeptEvent(group.topic, group.lastSeq(), (int) keepSeconds, data);
+    return new KeptEvent(
+        group.topic, group.lastSeq(), (char) (keep / KEEP_TAG_UNIT), seconds, data);
   }
 
   private ByteBuffer at(int offset) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex.Numbered;
+import lantern.base.topic.Keep;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
@@ -146,11 +147,16 @@ public final class Packer implements AutoCloseable {
     out.putLong(topic.digestHigh()).putLong(topic.digestLow());
     Batch.putNumber(out, seq);
     Batch.putNumber(out, events.size());
-    if (hasKeepField) Batch.putNumber(out, events.getLast().keepSeconds());
+    if (hasKeepField) Batch.putNumber(out, keepOf(events.getLast()));
     for (var event : events) {
       check(event.seq() == seq++, "a batch numbers a topic's events consecutively");
       putBlob(out, event.data(), event.key(), event.keepSeconds() == 0);
     }
+  }
+
+  private static long keepOf(Numbered event) {
+    if (event.keepSeconds() == 0) return 0;
+    return event.keepSeconds() + Batch.KEEP_TAG_UNIT * Keep.tagOf(event.topic().project());
   }
 
   private void putBlob(ByteBuffer out, byte[] data, @Nullable KeyDigest key, boolean mayCompress) {

@@ -82,8 +82,7 @@ public record Guard(Access access, Revoked revoked, Router router) implements Ht
         if (ruling == Ruling.UNKNOWN)
           return AdminReply.error(
               503, "not_ready", "it has yet to learn which tokens are revoked; retry");
-        if (ruling != Ruling.GOOD)
-          return AdminReply.error(401, "unauthorized", ruling.refusal().cause());
+        if (ruling != Ruling.GOOD) return AdminReply.error(401, "unauthorized", ruling.cause());
       }
     }
     // HAProxy's health checks are OPTIONS by default.

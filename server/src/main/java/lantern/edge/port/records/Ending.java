@@ -2,6 +2,7 @@ package lantern.edge.port.records;
 
 import lantern.base.access.Verdict;
 import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.revocation.RequestPasses.Ruling;
 
 /** Why a connection ended, as a code and in words. */
 public record Ending(Cause cause, String message) {
@@ -37,6 +38,6 @@ public record Ending(Cause cause, String message) {
   public static Ending refused(String advice) {
     if (advice.equals(Verdict.EXPIRED.cause())) return new Ending(Cause.TOKEN_EXPIRED, advice);
     return new Ending(
-        advice.equals(Verdict.REVOKED.cause()) ? Cause.REVOKED : Cause.REFUSED, advice);
+        advice.equals(Ruling.REVOKED.cause()) ? Cause.REVOKED : Cause.REFUSED, advice);
   }
 }
