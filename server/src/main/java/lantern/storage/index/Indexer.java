@@ -319,6 +319,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   @Override
+  public long keptBytesOf(String project) {
+    return history.heads.kept.costBytesOf(project);
+  }
+
+  @Override
   public int keptBytes(Topic topic) {
     return history.heads.kept.costBytes(TopicDigest.of(topic));
   }

@@ -1,6 +1,7 @@
 package lantern.storage.index;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenCustomHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongHash;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * outside the heap, as heads do, and are copied as they lie. Safe on any thread.
  *
  * <pre>
- * row = digest:16 seq:8 untilMillis:8 length:4 data:length
+ * row = digest:16 seq:8 untilMillis:8 projectTag:2 length:2 data:length
  * </pre>
  *
  * Applying entries again, from any earlier position on, leads to the same table.
@@ -23,7 +24,8 @@ final class KeptValues implements AutoCloseable {
   private static final int DIGEST_BYTES = 16;
   private static final int SEQ_AT = 16;
   private static final int UNTIL_AT = 24;
-  private static final int LENGTH_AT = 32;
+  private static final int PROJECT_AT = 32;
+  private static final int LENGTH_AT = 34;
   private static final int DATA_AT = 36;
 
   static final int MAX_ROW_BYTES = DATA_AT + Keep.MAX_DATA_BYTES;
@@ -49,6 +51,8 @@ final class KeptValues implements AutoCloseable {
   /** Each row's address, under itself. Any address that holds the same digest finds it. */
   private final Long2LongOpenCustomHashMap rows = new Long2LongOpenCustomHashMap(BY_DIGEST);
 
+  private final Long2LongOpenHashMap costByProject = new Long2LongOpenHashMap();
+
   /** Holds the digest that is being looked up. */
   private long sought = NativeMemory.NULL;
 
@@ -65,7 +69,8 @@ final class KeptValues implements AutoCloseable {
     for (var kept : batch.kept()) {
       var row = ByteBuffer.allocate(DATA_AT + kept.data().length);
       row.putLong(kept.topic().high()).putLong(kept.topic().low()).putLong(kept.seq());
-      row.putLong(clockMillis + kept.seconds() * 1000L).putInt(kept.data().length);
+      row.putLong(clockMillis + kept.seconds() * 1000L);
+      row.putChar(kept.projectTag()).putChar((char) kept.data().length);
       put(row.put(kept.data()).flip());
     }
   }
@@ -81,7 +86,7 @@ final class KeptValues implements AutoCloseable {
     if (address == NativeMemory.NULL) return null;
     var row = whole(address);
     if (row.getLong(SEQ_AT) != seq || row.getLong(UNTIL_AT) <= clockMillis) return null;
-    byte[] data = new byte[row.getInt(LENGTH_AT)];
+    byte[] data = new byte[row.getChar(LENGTH_AT)];
     row.get(DATA_AT, data);
     return data;
   }
@@ -109,6 +114,11 @@ final class KeptValues implements AutoCloseable {
     return row == NativeMemory.NULL ? 0 : costOf(row);
   }
 
+  /** Of that project's rows. One project in 65,536 shares its count. */
+  synchronized long costBytesOf(String project) {
+    return costByProject.get(Keep.tagOf(project));
+  }
+
   /** How many rows have ever gone. A copy made at a lower count may have data to erase. */
   long removals() {
     return removals;
@@ -132,7 +142,7 @@ final class KeptValues implements AutoCloseable {
   synchronized boolean addAll(ByteBuffer in) {
     while (in.hasRemaining()) {
       if (in.remaining() < DATA_AT || costBytes > 2 * Keep.HOME_BYTES) return false;
-      int size = DATA_AT + in.getInt(in.position() + LENGTH_AT);
+      int size = DATA_AT + in.getChar(in.position() + LENGTH_AT);
       if (size <= DATA_AT || size > Math.min(MAX_ROW_BYTES, in.remaining())) return false;
       put(in.slice(in.position(), size));
       in.position(in.position() + size);
@@ -160,14 +170,20 @@ final class KeptValues implements AutoCloseable {
     long address = NativeMemory.zeroed(row.remaining());
     NativeMemory.view(address, row.remaining()).put(row);
     rows.put(address, address);
-    costBytes = costBytes() + costOf(address);
+    count(address, costOf(address));
   }
 
   private void remove(long row) {
     rows.remove(row);
-    costBytes = costBytes() - costOf(row);
+    count(row, -costOf(row));
     removals = removals() + 1;
     NativeMemory.free(row);
+  }
+
+  private void count(long row, int bytes) {
+    costBytes = costBytes() + bytes;
+    char tag = header(row).getChar(PROJECT_AT);
+    if (costByProject.addTo(tag, bytes) == -bytes) costByProject.remove(tag);
   }
 
   private long find(TopicDigest topic) {
@@ -178,7 +194,7 @@ final class KeptValues implements AutoCloseable {
   }
 
   private static int costOf(long row) {
-    return Keep.costBytes(header(row).getInt(LENGTH_AT));
+    return Keep.costBytes(header(row).getChar(LENGTH_AT));
   }
 
   private static ByteBuffer header(long row) {
@@ -186,6 +202,6 @@ final class KeptValues implements AutoCloseable {
   }
 
   private static ByteBuffer whole(long row) {
-    return NativeMemory.view(row, DATA_AT + header(row).getInt(LENGTH_AT));
+    return NativeMemory.view(row, DATA_AT + header(row).getChar(LENGTH_AT));
   }
 }
