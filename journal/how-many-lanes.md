@@ -16,7 +16,7 @@ A folder's identity records the counts, and refuses another for any home whose l
 
 ## Columns
 
-The spike gave each column whole homes, by a hash of the name. Uneven homes then load columns unevenly. Four homes also fall in four different columns only 9% of the time. So a region now has no more columns than its homes have lanes, and each column keeps an equal part of every home. The price is disk: with one lane, every replica keeps everything.
+The spike gave each column whole homes, by a hash of the name. Uneven homes then load columns unevenly. Four homes also fall in four different columns only 9% of the time. So at first a region had no more columns than its homes had lanes, and each column kept an equal part of every home. That failed on real machines, and [columns now keep whole homes](columns-of-whole-homes.md).
 
 ## Calm, with uneven homes
 

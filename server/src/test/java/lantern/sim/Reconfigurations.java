@@ -50,7 +50,7 @@ public final class Reconfigurations {
     // A new count of columns takes a restart, so it is the same at every size.
     if (settings.replicas().size() > 2 && random.nextBoolean())
       settings = settings.with(new Layout(3, 99, 0, 4, 1));
-    try (var world = new World(settings, random.nextLong())) {
+    try (var world = new World(settings, UnevenLanes.dealt(settings), random.nextLong())) {
       Seeds.showProductLog(world);
       try {
         new Reconfigurations(world, seed % 2 == 0).play();

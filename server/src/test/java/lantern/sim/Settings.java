@@ -59,7 +59,7 @@ public record Settings(
   static Settings drawInColumns(RandomGenerator random) {
     var replicas = random.ints(random.nextInt(2, 4), 2, 6).boxed().toList();
     return draw(replicas, random)
-        .withLanes(random.nextInt(4) == 0 ? 4 : 2)
+        .withLanes(new int[] {4, 1, 2, 2}[random.nextInt(4)])
         .inColumns()
         .passingOn(random.nextInt(1, 3));
   }

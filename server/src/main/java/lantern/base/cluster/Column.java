@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The replicas of a region that keep the same share of the other homes' lanes: those whose numbers
- * match its own, modulo the count.
+ * The replicas of a region that keep the same share of the other homes' lanes: those whose
+ * {@linkplain Topology#columnIndex indexes} match its number, modulo the count.
  *
  * @param count how many columns the region has
  */
@@ -20,8 +20,8 @@ public record Column(int number, int count) {
     return IntStream.range(0, count).mapToObj(number -> new Column(number, count)).toList();
   }
 
-  public boolean keeps(int laneNumber) {
-    return laneNumber % count == number;
+  public boolean keeps(int columnIndex) {
+    return columnIndex % count == number;
   }
 
   @Override

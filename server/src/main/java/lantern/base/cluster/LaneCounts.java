@@ -9,10 +9,15 @@ import java.util.Map;
  * once the home has a log: folders and peers refuse a config file that says otherwise.
  *
  * @param usual for every home that is not among the exceptions
+ * @param order says which columns keep the homes that have few
  */
-public record LaneCounts(int usual, Map<Region, Integer> exceptions) {
+public record LaneCounts(int usual, Map<Region, Integer> exceptions, ColumnOrder order) {
   /** What a config file means if it says nothing, and all that releases before 0.6.0 know. */
   public static final LaneCounts UNSTATED = each(Topology.LANES_PER_HOME);
+
+  public LaneCounts(int usual, Map<Region, Integer> exceptions) {
+    this(usual, exceptions, ColumnOrder.NONE);
+  }
 
   public static LaneCounts each(int count) {
     return new LaneCounts(count, Map.of());
@@ -30,6 +35,16 @@ public record LaneCounts(int usual, Map<Region, Integer> exceptions) {
     if (of(home) == count) return this;
     var more = new HashMap<>(exceptions);
     more.put(home, count);
-    return new LaneCounts(usual, Map.copyOf(more));
+    return new LaneCounts(usual, Map.copyOf(more), order);
+  }
+
+  /** Regions that the other order lacks keep their places. */
+  public LaneCounts with(ColumnOrder other) {
+    return new LaneCounts(usual, exceptions, other.over(order));
+  }
+
+  /** What {@link Column#keeps} judges a lane by, in a region that is not its home. */
+  int columnIndex(Region region, LaneId lane) {
+    return lane.number() + order.firstColumn(region, lane.home(), of(lane.home()));
   }
 }

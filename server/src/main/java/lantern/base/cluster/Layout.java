@@ -12,19 +12,6 @@ public record Layout(
     int twoColumnsFrom, int fourColumnsFrom, int wholeKeepers, int forwardingFrom, int forwarders) {
   public static final Layout DEFAULT = new Layout(16, 32, 3, 16, 6);
 
-  /**
-   * With no more columns than lanes, each keeps an equal part of every home, however uneven the
-   * homes are.
-   */
-  public Layout forLanes(int lanes) {
-    return new Layout(
-        lanes >= 2 ? twoColumnsFrom : Integer.MAX_VALUE,
-        lanes >= 4 ? fourColumnsFrom : Integer.MAX_VALUE,
-        wholeKeepers,
-        forwardingFrom,
-        forwarders);
-  }
-
   int columns(int replicas) {
     if (replicas >= fourColumnsFrom) return 4;
     return replicas >= twoColumnsFrom ? 2 : 1;

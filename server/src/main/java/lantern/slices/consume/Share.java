@@ -6,6 +6,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
 import lantern.slices.message.SliceConsumer;
 
 /** The lanes that a consumer takes from one replica at a time: some or all of a column's. */
@@ -29,17 +30,27 @@ record Share(SliceConsumer consumer, Column column, List<LaneId> lanes, List<Reg
    * keeper has whole even while the replicas differ on how many there are. The region's own are on
    * every replica, and must not be lost with a column.
    */
-  static List<Share> all(SliceConsumer consumer, Region region, List<LaneId> lanes) {
+  static List<Share> all(
+      SliceConsumer consumer, Topology topology, Region region, List<LaneId> lanes) {
     if (consumer.columns() == 1) return List.of(new Share(consumer, Column.ALL, lanes));
     var shares = new ArrayList<Share>();
     for (var column : Column.all(Column.MAX_COUNT)) {
       var kept =
-          lanes.stream().filter(it -> !it.home().equals(region) && column.keeps(it.number()));
+          lanes.stream()
+              .filter(
+                  it ->
+                      !it.home().equals(region) && column.keeps(topology.columnIndex(region, it)));
       shares.add(new Share(consumer, column, kept.toList()));
     }
     var own = lanes.stream().filter(it -> it.home().equals(region));
     shares.add(new Share(consumer, Column.ALL, own.toList()));
     return shares.stream().filter(share -> !share.lanes.isEmpty()).toList();
+  }
+
+  /** How many a consumer can come to have, as homes are added. */
+  static int most(SliceConsumer consumer) {
+    if (consumer.columns() == 1) return 1;
+    return Column.MAX_COUNT + (consumer.isReplica() ? -Column.MAX_COUNT / consumer.columns() : 1);
   }
 
   /** Whether it has the lanes of the region's own home, which every replica keeps. */

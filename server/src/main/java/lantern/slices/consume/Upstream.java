@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -87,7 +88,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   private final TaskQueue inbox;
   private final Mirror mirror;
   private final SealDesk seals;
-  private final List<ColumnSource> sources = new ArrayList<>();
+  private final List<ColumnSource> sources = new CopyOnWriteArrayList<>();
   private final Map<LaneId, ColumnSource> byLane = new CopyOnWriteMap<>();
   private final PartUnpacker unpacker = new PartUnpacker();
   private final Forwarder forwarder = new Forwarder();
@@ -111,12 +112,11 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
       Supplier<List<ReplicaId>> replicas,
       Supplier<Census> census,
       long nowNanos) {
-    var shares = listedShares.get();
     this.topology = parts.topology;
     this.consumer = consumer;
     this.inbox = new TaskQueue(parts.wake, BATCH_NANOS);
     this.mirror = new Mirror(parts.maxTopics, this::isReachable, inbox::nudge);
-    this.partBytes = Math.min(PART_MAX_BYTES, parts.pagesBytes / (1 + 2L * shares.size()));
+    this.partBytes = Math.min(PART_MAX_BYTES, parts.pagesBytes / (1 + 2L * Share.most(consumer)));
     this.seals = new SealDesk(topology.regions());
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
@@ -124,22 +124,33 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
     var vetting = new Vetting(consumer, replicas.get().size());
     topology.follow(() -> vetting.setListed(replicas.get().size()));
     topology.follow(() -> seals.add(topology.regions()));
+    Consumer<Share> open =
+        share -> {
+          Predicate<ReplicaId> isPresumed = id -> share.isKeptBy(topology.presumedColumn(id));
+          var candidates = new Candidates(replicas.get(), isPresumed, parts.random);
+          var failover =
+              new Failover(share, candidates, vetting, parts.network, parts.random, tickAtNanos);
+          sources.add(
+              new ColumnSource(share, failover, mirror, census, parts.windowBytes, partBytes));
+          topology.follow(() -> candidates.list(replicas.get(), isPresumed, parts.random));
+        };
+    topology.follow(() -> relist(listedShares.get(), open));
+  }
+
+  /** A home with few lanes may be the first that a column keeps. */
+  private void relist(List<Share> shares, Consumer<Share> open) {
     for (var share : shares) {
-      Predicate<ReplicaId> isPresumed = id -> share.isKeptBy(topology.presumedColumn(id));
-      var candidates = new Candidates(replicas.get(), isPresumed, parts.random);
-      var failover =
-          new Failover(share, candidates, vetting, parts.network, parts.random, nowNanos);
-      var source = new ColumnSource(share, failover, mirror, census, parts.windowBytes, partBytes);
-      sources.add(source);
-      topology.follow(() -> candidates.list(replicas.get(), isPresumed, parts.random));
-      topology.follow(() -> relist(source, listedShares.get()));
+      if (sources.stream().noneMatch(it -> it.share.column().equals(share.column()))) {
+        open.accept(share);
+      }
     }
+    sources.forEach(source -> relist(source, shares));
   }
 
   /** Only a restart changes the count of columns, so each source keeps its own. */
   private void relist(ColumnSource source, List<Share> shares) {
-    for (var next : shares)
-      if (next.column().equals(source.share.column())) source.share.list(next.lanes());
+    var next = shares.stream().filter(it -> it.column().equals(source.share.column())).findFirst();
+    source.share.list(List.copyOf(next.map(Share::lanes).orElse(List.of())));
     source.filter.addLanes(source.share);
     source.share.lanes().forEach(lane -> byLane.putIfAbsent(lane, source));
   }
@@ -156,7 +167,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
     return new Upstream(
         parts,
         consumer,
-        () -> Share.all(consumer, region, topology.lanesKeptIn(region)),
+        () -> Share.all(consumer, topology, region, topology.lanesKeptIn(region)),
         () -> topology.replicas(region),
         census,
         nowNanos);
@@ -166,14 +177,18 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   public static Upstream ofReplica(Parts parts, ReplicaId self, Column own, long nowNanos) {
     var topology = parts.topology;
     var region = topology.regionOf(self);
-    Predicate<LaneId> isTaken = lane -> !lane.home().equals(region) && !own.keeps(lane.number());
+    Predicate<LaneId> isTaken =
+        lane -> !lane.home().equals(region) && !own.keeps(topology.columnIndex(region, lane));
     var consumer = new SliceConsumer(true, own.count());
     return new Upstream(
         parts,
         consumer,
         () ->
             Share.all(
-                consumer, region, topology.lanesKeptIn(region).stream().filter(isTaken).toList()),
+                consumer,
+                topology,
+                region,
+                topology.lanesKeptIn(region).stream().filter(isTaken).toList()),
         () -> topology.neighbours(self),
         () -> Census.NONE,
         nowNanos);

@@ -118,7 +118,10 @@ public final class Indexes implements AutoCloseable {
   private LaneFiles.Sizing sizing(Topology topology, Duration retention) {
     long keptLanes =
         topology.lanes().stream()
-            .filter(lane -> lane.home().equals(ownRegion) || column.keeps(lane.number()))
+            .filter(
+                lane ->
+                    lane.home().equals(ownRegion)
+                        || column.keeps(topology.columnIndex(ownRegion, lane)))
             .count();
     return new LaneFiles.Sizing(
         topology.replicas(ownRegion).size() == 1, retention, limits.runsBytes() / keptLanes);
