@@ -66,6 +66,9 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private final Watches watches = new Watches();
   private final Applier applier;
 
+  /** The home's first lane, whose dictionary this one may carry. Null if this is the first. */
+  private final @Nullable Indexer lender;
+
   /** Written by the core thread, or by {@link #restore} before that starts. */
   private volatile History history;
 
@@ -79,7 +82,13 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   private volatile LongSupplier batchClock = () -> TopicEvent.NO_TIME;
 
-  Indexer(LaneFiles laneFiles, Shared shared, Threads threads, Transfers transfers) {
+  Indexer(
+      LaneFiles laneFiles,
+      Shared shared,
+      Threads threads,
+      Transfers transfers,
+      @Nullable Indexer lender) {
+    this.lender = lender;
     this.laneFiles = laneFiles;
     this.shared = shared;
     this.threads = threads;
@@ -326,6 +335,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   @Override
   public byte[] encode(List<Numbered> events) {
     if (packer == null) packer = new Packer(shared.background, shared.dictionaryReachBytes);
+    if (lender != null) lender.lendTo(packer, history.last());
     byte[] body = packer.pack(events, applier.dictionary(), history.last(), batchClock.getAsLong());
     applier.expect(body, events);
     return body;
@@ -334,6 +344,12 @@ final class Indexer implements LaneIndex, AutoCloseable {
   @Override
   public void timeBatchesBy(LongSupplier wallMillis) {
     batchClock = wallMillis;
+  }
+
+  /** A lane that is being applied again from its start passes through old dictionaries. */
+  private void lendTo(Packer borrower, Entry itsLast) {
+    var own = history;
+    borrower.offer(own.isServing() ? applier.dictionary() : null, own.last(), itsLast);
   }
 
   @Override

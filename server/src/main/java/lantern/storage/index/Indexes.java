@@ -141,7 +141,12 @@ public final class Indexes implements AutoCloseable {
       var reader = readers.get(lanes.size() % READ_THREADS);
       var transfers = new Transfers(reader, shared.wakeCore(), this::topicsInMemory);
       var indexer =
-          new Indexer(laneFiles, shared, threads.get(lanes.size() % threads.size()), transfers);
+          new Indexer(
+              laneFiles,
+              shared,
+              threads.get(lanes.size() % threads.size()),
+              transfers,
+              lanes.get(new LaneId(lane.home(), 0)));
       lanes.put(lane, indexer);
       applied.put(lane, new AppliedLog(indexer::history, laneFiles.log(), fetcher, reader));
     }
