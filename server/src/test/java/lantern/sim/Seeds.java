@@ -65,7 +65,9 @@ public final class Seeds {
     var random = new SplittableRandom(seed);
     var settings = draw.apply(random);
     var lanes =
-        seed % 7 == 3 ? UnevenLanes.draw(settings, seed) : LaneCounts.each(settings.lanesPerHome());
+        seed % 7 == 3
+            ? UnevenLanes.draw(settings, seed)
+            : seed % 7 < 3 ? UnevenLanes.dealt(settings) : LaneCounts.each(settings.lanesPerHome());
     var world = new World(settings, lanes, random.nextLong());
     // Heads go to disk once most topics have one, but no new topic is refused.
     int topicsInMemory = world.topics.size() * (random.nextBoolean() ? 6 : 60) / 5;

@@ -136,7 +136,7 @@ public final class Topology {
         && next.residency.equals(residency)) return;
     var counts = laneCounts;
     for (var home : next.regions()) counts = counts.with(home, next.laneCounts.of(home));
-    laneCounts = counts;
+    laneCounts = counts.with(next.laneCounts.order());
     layout = next.layout;
     residency = next.residency;
     listing = list(listed, listing);
@@ -248,6 +248,11 @@ public final class Topology {
     return Column.all(keepsOthers ? layout.columns(replicas(region).size()) : 1);
   }
 
+  /** See {@link Column#keeps}. It is the lane's number, unless its home has few lanes. */
+  public int columnIndex(Region region, LaneId lane) {
+    return laneCounts.columnIndex(region, lane);
+  }
+
   /**
    * The number that a new folder stores, below {@link Column#MAX_COUNT}. The dealing shifts by one
    * in each round, so that a list which takes two or four zones in turn puts no column in one zone.
@@ -277,7 +282,7 @@ public final class Topology {
   /** A column's lanes are dealt first to those of its members that lead none. */
   private List<ReplicaId> keepersInOrder(Region region, LaneId lane) {
     var columns = columns(region);
-    var column = columns.get(lane.number() % columns.size());
+    var column = columns.get(columnIndex(region, lane) % columns.size());
     var leaders =
         lanes(region).stream().map(own -> preferenceOrder(region, own).getFirst()).toList();
     var members =
@@ -287,7 +292,7 @@ public final class Topology {
             .toList();
     var kept =
         lanesKeptIn(region).stream()
-            .filter(it -> !it.home().equals(region) && column.keeps(it.number()));
+            .filter(it -> !it.home().equals(region) && column.keeps(columnIndex(region, it)));
     return deal(members, kept.toList().indexOf(lane));
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import lantern.base.cluster.ColumnOrder;
 import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
@@ -104,7 +105,7 @@ public record Config(
       regions.computeIfAbsent(
           replica.region(), region -> in(region).stream().map(Replica::id).toList());
     }
-    return new Topology(regions, lanes, layout.forLanes(lanes.most(regions.keySet())), residency);
+    return new Topology(regions, lanes, layout, residency);
   }
 
   /** For the training run, whose few replicas must do what those of a large region do. */
@@ -172,6 +173,9 @@ public record Config(
     for (Region home : replicas.stream().map(Replica::region).distinct().toList()) {
       // A count that 0.5.0 implies adds nothing, for the same reason.
       if (lanes.of(home) != Topology.LANES_PER_HOME) text.append(" " + home + "/" + lanes.of(home));
+    }
+    if (!lanes.order().equals(ColumnOrder.NONE)) {
+      text.append(lanes.order().written(topology().regions()));
     }
     if (!residency.equals(Residency.ANYWHERE)) text.append(ResidencySettings.written(residency));
     return HexFormat.of().toHexDigits(text.toString().hashCode());

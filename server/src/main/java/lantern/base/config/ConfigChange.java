@@ -106,6 +106,7 @@ record ConfigChange(Config from, Config to) {
     var lanes = to.lanes();
     for (var region : removedRegions()) {
       lanes = lanes.with(region, from.lanes().of(region));
+      lanes = lanes.with(lanes.order().over(from.lanes().order()));
       order.add(Math.min(order.size(), from.topology().regions().indexOf(region)), region);
       var taken = from.in(region).stream().flatMap(Config.Replica::addresses).toList();
       if (order.size() > Topology.MAX_REGIONS
@@ -117,12 +118,24 @@ record ConfigChange(Config from, Config to) {
       replicas.addAll(from.in(region));
     }
     replicas.sort(Comparator.comparingInt(replica -> order.indexOf(replica.region())));
-    return to.with(
-        longer(Config::retention),
-        longer(Config::maxHold),
-        lanes,
-        List.copyOf(replicas),
-        residency().held(order));
+    var held =
+        to.with(
+            longer(Config::retention),
+            longer(Config::maxHold),
+            lanes,
+            List.copyOf(replicas),
+            residency().held(order));
+    requireSameColumns(held);
+    return held;
+  }
+
+  private void requireSameColumns(Config next) {
+    var order = from.lanes().order();
+    var moved = order.homeThatDiffersIn(next.topology());
+    if (moved.isEmpty()) return;
+    throw new ConfigException(
+        "the file's order of regions would move the lanes of %s to other columns; add `%s`"
+            .formatted(moved.get(), order.written(to.topology().regions())));
   }
 
   /** Throws {@link ConfigException} if the file gives one of these ids to another region. */

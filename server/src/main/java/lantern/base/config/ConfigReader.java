@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import lantern.base.cluster.Column;
+import lantern.base.cluster.ColumnOrder;
 import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
@@ -40,6 +42,7 @@ final class ConfigReader {
         "allowed_origins",
         "allowed_hosts",
         "lanes",
+        "column_order",
         "residency",
         "write_only",
         "regions");
@@ -54,9 +57,29 @@ final class ConfigReader {
         list(top, "allowed_origins", Notation::origin),
         list(top, "allowed_hosts", Notation::hostName),
         replicas(top.get("regions")),
-        top.find("lanes").map(it -> lanes(it, top.get("regions"))).orElse(LaneCounts.UNSTATED),
+        lanes(top),
         Layout.DEFAULT,
         ResidencySettings.read(top));
+  }
+
+  private static LaneCounts lanes(Setting top) {
+    var regions = top.get("regions");
+    var homes = regions.entries().keySet().stream().map(Region::new).toList();
+    var counts = top.find("lanes").map(it -> lanes(it, regions)).orElse(LaneCounts.UNSTATED);
+    var stated = top.find("column_order").map(it -> order(it, regions)).orElse(ColumnOrder.NONE);
+    if (homes.stream().allMatch(home -> counts.of(home) >= Column.MAX_COUNT)) return counts;
+    return counts.with(stated.over(ColumnOrder.of(homes)));
+  }
+
+  private static ColumnOrder order(Setting order, Setting regions) {
+    order.allowOnly(regions.entries().keySet().toArray(String[]::new));
+    var places = new HashMap<Region, Integer>();
+    for (var entry : order.entries().entrySet()) {
+      var place = entry.getValue();
+      if (!place.text().matches("[0-9]{1,2}")) throw place.mistake("expected 0 to 99");
+      places.put(new Region(entry.getKey()), Integer.valueOf(place.text()));
+    }
+    return new ColumnOrder(Map.copyOf(places));
   }
 
   private static LaneCounts lanes(Setting lanes, Setting regions) {

@@ -107,6 +107,10 @@ public final class InForceFile {
     var lanes = new LinkedHashMap<String, Integer>();
     config.replicas().forEach(it -> lanes.put(it.region().name(), config.lanes().of(it.region())));
     top.put("lanes", lanes);
+    var places = new TreeMap<String, Integer>();
+    config.lanes().order().places().forEach((home, place) -> places.put(home.name(), place));
+    places.keySet().retainAll(regions.keySet());
+    if (!places.isEmpty()) top.put("column_order", places);
     top.putAll(ResidencySettings.written(config.residency()));
     top.put("regions", regions);
     // These are required, and come last, so a record that is cut short is not valid.

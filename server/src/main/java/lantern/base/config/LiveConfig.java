@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ public final class LiveConfig implements Supplier<Config> {
   private final Map<ReplicaId, Config.Replica> everListed = new LinkedHashMap<>();
 
   private final Map<Region, Integer> everLanes = new LinkedHashMap<>();
+  private final Map<LaneId, Integer> everColumns = new LinkedHashMap<>();
   private volatile InForce inForce;
   private volatile @Nullable Config ordered;
 
@@ -134,6 +137,12 @@ public final class LiveConfig implements Supplier<Config> {
             "%s has %d lanes, and a home keeps its count".formatted(home, count));
       }
     }
+    for (var lane : columnsOf(file).entrySet()) {
+      if (everColumns.getOrDefault(lane.getKey(), lane.getValue()).equals(lane.getValue()))
+        continue;
+      throw new ConfigException(
+          "only a restart can bring %s back in other columns".formatted(lane.getKey().home()));
+    }
     var objection =
         change.needsRestart(region, self).or(() -> change.dropsVoters(subject.voters()));
     if (objection.isPresent()) {
@@ -147,7 +156,16 @@ public final class LiveConfig implements Supplier<Config> {
     noteTaken();
   }
 
+  private Map<LaneId, Integer> columnsOf(Config config) {
+    var topology = config.topology();
+    if (!topology.has(region) || topology.columns(region).size() == 1) return Map.of();
+    return topology.lanesKeptIn(region).stream()
+        .filter(lane -> !lane.home().equals(region))
+        .collect(Collectors.toMap(lane -> lane, lane -> topology.columnIndex(region, lane)));
+  }
+
   private void noteTaken() {
+    everColumns.putAll(columnsOf(get()));
     get().replicas().forEach(replica -> everListed.put(replica.id(), replica));
     get().topology().regions().forEach(home -> everLanes.put(home, get().lanes().of(home)));
     for (String deletion : inForce.pending()) {
