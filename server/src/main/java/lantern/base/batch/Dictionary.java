@@ -19,9 +19,11 @@ public final class Dictionary implements AutoCloseable {
   private final long position;
   private final long clockMillis;
   private final byte[] bytes;
+  private final SharedContexts contexts;
   private @Nullable ZstdDecompressCtx context;
 
-  Dictionary(long position, long clockMillis, byte[] bytes) {
+  Dictionary(long position, long clockMillis, byte[] bytes, SharedContexts contexts) {
+    this.contexts = contexts;
     this.position = position;
     this.clockMillis = clockMillis;
     this.bytes = bytes;
@@ -46,15 +48,19 @@ public final class Dictionary implements AutoCloseable {
     return ByteBuffer.wrap(bytes);
   }
 
-  /** Its own, since a context that changes dictionary pulls all of it into the CPU's cache. */
+  /**
+   * No other dictionary uses it, since a context that changes dictionary pulls all of it into the
+   * CPU's cache.
+   */
   ZstdDecompressCtx context() {
-    if (context == null) context = Unpacker.newContext().loadDict(bytes);
+    if (context == null) context = contexts.take(bytes);
     return context;
   }
 
   /** Frees its native memory. */
   @Override
   public void close() {
-    if (context != null) context.close();
+    if (context != null) contexts.giveBack(bytes);
+    context = null;
   }
 }

@@ -6,6 +6,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
 import lantern.base.log.Entry;
@@ -40,6 +41,7 @@ public final class Packer implements AutoCloseable {
   private static final byte[] BLANK = new byte[16];
 
   private final Trainer trainer;
+  private final Borrower borrower = new Borrower();
   private final int reachBytes;
   private final ZstdCompressCtx context =
       new ZstdCompressCtx()
@@ -64,6 +66,16 @@ public final class Packer implements AutoCloseable {
   }
 
   /**
+   * Offers the dictionary of the home's first lane. Call it before each batch.
+   *
+   * @param theirLast the last entry that that lane has applied
+   * @param applied the same for this lane
+   */
+  public void offer(@Nullable Dictionary theirs, Entry theirLast, Entry applied) {
+    borrower.offer(theirs, theirLast, applied.clockMillis());
+  }
+
+  /**
    * The batch has the events in the order given.
    *
    * @param committed the newest dictionary among the lane's applied entries
@@ -83,11 +95,16 @@ public final class Packer implements AutoCloseable {
     }
     var alive = committed != null && committed.isAliveAfter(applied) ? committed : null;
     boolean isSpent = committed != null && bytesSinceNamed >= reachBytes;
-    byte[] trained = trainer.dictionaryAt(clockMillis).orElse(isSpent ? BLANK : NONE);
+    var next = trainer.dictionaryAt(clockMillis);
+    if (alive == null || isSpent) {
+      next = next.map(own -> borrower.choose(own, clockMillis, this::packedBytes));
+    }
+    byte[] trained = next.orElse(isSpent ? BLANK : NONE);
     int maxBytes = 2 * MAX_FRAMING_BYTES + trained.length;
     boolean keepsAny = false;
     for (var event : events) {
       trainer.see(event.data(), clockMillis);
+      borrower.see(event.data());
       maxBytes += MAX_FRAMING_BYTES + event.data().length;
       keepsAny |= event.keepSeconds() > 0;
     }
@@ -120,6 +137,11 @@ public final class Packer implements AutoCloseable {
   @Override
   public void close() {
     context.close();
+  }
+
+  private long packedBytes(byte[] dictionary, Collection<byte[]> samples) {
+    load(dictionary);
+    return samples.stream().mapToLong(data -> Math.min(data.length, compress(data))).sum();
   }
 
   private void load(byte[] dictionary) {

@@ -79,7 +79,7 @@ public final class PartUnpacker {
   }
 
   private Dictionary dictionaryOf(byte[] bytes) {
-    var dictionary = dictionaries.computeIfAbsent(bytes, _ -> new Dictionary(0, 0, bytes));
+    var dictionary = dictionaries.computeIfAbsent(bytes, _ -> unpacker.dictionaryOf(bytes));
     if (dictionaries.size() > MAX_DICTIONARIES) dictionaries.pollFirstEntry().getValue().close();
     return dictionary;
   }

@@ -15,10 +15,10 @@ final class Trainer {
   private static final int MAX_SAMPLES = 4096;
   private static final int MIN_EVENT_BYTES = 16;
   private static final int MAX_EVENT_BYTES = 4 << 10;
-  private static final long RETRAIN_MILLIS = 120_000;
+  private static final long RETRAIN_MILLIS = 100_000;
 
   /** From its first sample. What the samples had in common stays on disk this much longer. */
-  private static final long MAX_AGE_MILLIS = 150_000;
+  private static final long MAX_AGE_MILLIS = 150_000 - Borrower.EXTRA_AGE_MILLIS;
 
   /** With fewer bytes of small events in a dictionary's life, carrying it saves too little. */
   private static final int BUSY_BYTES = 64 << 10;
@@ -53,8 +53,12 @@ final class Trainer {
         .map(Trained::dictionary);
   }
 
+  static boolean isSample(byte[] data) {
+    return data.length >= MIN_EVENT_BYTES && data.length <= MAX_EVENT_BYTES;
+  }
+
   void see(byte[] data, long clockMillis) {
-    if (data.length < MIN_EVENT_BYTES || data.length > MAX_EVENT_BYTES) return;
+    if (!isSample(data)) return;
     periodBytes += data.length;
     if (clockMillis < sampleFromMillis) return;
     if (samples.isEmpty()) firstSampleMillis = clockMillis;

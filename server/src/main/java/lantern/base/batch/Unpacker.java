@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** Decompresses events. Each thread needs its own. */
 public final class Unpacker implements AutoCloseable {
   private final ZstdDecompressCtx plain = newContext();
+  private final SharedContexts contexts = new SharedContexts();
   private final byte[] scratch = new byte[Batch.MAX_DATA_BYTES];
 
   /** The dictionary in a committed batch that carries one. */
   public Dictionary dictionaryIn(Entry carrier) {
     byte[] bytes = expand(Batch.ofCommitted(carrier).dictionary(), plain);
-    return new Dictionary(carrier.position(), carrier.clockMillis(), bytes);
+    return new Dictionary(carrier.position(), carrier.clockMillis(), bytes, contexts);
   }
 
   /**
@@ -44,6 +45,11 @@ public final class Unpacker implements AutoCloseable {
   @Override
   public void close() {
     plain.close();
+  }
+
+  /** One that has left its batch. */
+  Dictionary dictionaryOf(byte[] bytes) {
+    return new Dictionary(0, 0, bytes, contexts);
   }
 
   static ZstdDecompressCtx newContext() {
