@@ -192,8 +192,9 @@ public final class Intake {
   private boolean mayColumnReturn(long nowNanos) {
     var topology = context.topology();
     if (topology.columns(context.region()).size() == 1) return false;
+    int columnIndex = topology.columnIndex(context.region(), localLane.id());
     return topology.neighbours(context.self()).stream()
-        .filter(id -> topology.presumedColumn(id).keeps(localLane.id().number()))
+        .filter(id -> topology.presumedColumn(id).keeps(columnIndex))
         .anyMatch(
             id -> context.neighbourhood().isBrieflySilent(id, COLUMN_PATIENCE_NANOS, nowNanos));
   }
