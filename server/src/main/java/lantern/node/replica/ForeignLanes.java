@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
 import lantern.base.log.Lane;
@@ -63,6 +64,7 @@ final class ForeignLanes {
   }
 
   private final Column column;
+  private final ToIntFunction<LaneId> columnIndex;
   private final Keepers keepers;
   private final Relay relay;
   private final Map<LaneId, Copy> copies = new LinkedHashMap<>();
@@ -70,13 +72,18 @@ final class ForeignLanes {
   private long tickAtNanos;
   private long deleteAtNanos;
 
-  ForeignLanes(Column column, List<Lane> lanes, Keepers keepers, Relay relay, long nowNanos) {
+  ForeignLanes(
+      Column column,
+      ToIntFunction<LaneId> columnIndex,
+      Keepers keepers,
+      Relay relay,
+      long nowNanos) {
     this.column = column;
+    this.columnIndex = columnIndex;
     this.keepers = keepers;
     this.relay = relay;
     this.tickAtNanos = nowNanos;
     this.deleteAtNanos = nowNanos;
-    list(lanes, nowNanos);
   }
 
   void list(List<Lane> lanes, long nowNanos) {
@@ -106,7 +113,7 @@ final class ForeignLanes {
         copy.hasCaughtUp = true;
         copy.caughtUpAtNanos = nowNanos;
       }
-      if (!copy.isWhole(nowNanos)) wholeLanes &= ~(1 << copy.lane.id().number());
+      if (!copy.isWhole(nowNanos)) wholeLanes &= ~(1 << columnIndex.applyAsInt(copy.lane.id()));
     }
     keepers.announce(new Keepers.Announcement(column, wholeLanes, servesOldGateway));
     noteReach(isAnyServing, nowNanos);
@@ -125,7 +132,8 @@ final class ForeignLanes {
    */
   private void noteReach(boolean isAnyServing, long nowNanos) {
     for (var share : Column.all(Column.MAX_COUNT)) {
-      var lanes = copies.keySet().stream().filter(id -> share.keeps(id.number())).toList();
+      var lanes =
+          copies.keySet().stream().filter(id -> share.keeps(columnIndex.applyAsInt(id))).toList();
       boolean isWithinReach =
           column.equals(Column.ALL)
               ? isAnyServing
@@ -145,7 +153,7 @@ final class ForeignLanes {
   /** While the home is out of reach, a copy that is deleted by mistake could not be replaced. */
   private void review(Copy copy, boolean hasSlept, long nowNanos) {
     var id = copy.lane.id();
-    if (hasSlept || !keepers.canSpare(id.number()) || relay.isUnfed(id, nowNanos)) {
+    if (hasSlept || !keepers.canSpare(columnIndex.applyAsInt(id)) || relay.isUnfed(id, nowNanos)) {
       copy.neededAtNanos = nowNanos;
     }
     if (!copy.hasBeenSpare(NOTICE_NANOS, nowNanos) || nowNanos < deleteAtNanos) return;

@@ -29,7 +29,8 @@ final class Keepers implements Endpoint {
   private static final long ANNOUNCES_WITHIN_NANOS = MILLISECONDS.toNanos(2000);
 
   /**
-   * @param wholeLanes a bit for each lane number that it holds whole, of every other home
+   * @param wholeLanes a bit for each {@link Topology#columnIndex} of which it holds every lane
+   *     whole
    * @param servesOldGateway one uses it whose config file gives the region no columns
    */
   record Announcement(Column column, int wholeLanes, boolean servesOldGateway) {
@@ -68,7 +69,6 @@ final class Keepers implements Endpoint {
 
   private final ReplicaId self;
   private final Layout layout;
-  private final int lanesPerHome;
   private final Health health;
   private final Channel channel;
   private final Map<ReplicaId, Neighbour> neighbours = new LinkedHashMap<>();
@@ -81,7 +81,6 @@ final class Keepers implements Endpoint {
   Keepers(ReplicaId self, Topology topology, Column column, Health health) {
     this.self = self;
     this.layout = topology.layout();
-    this.lanesPerHome = topology.lanesPerHome();
     this.health = health;
     this.channel = health.control().openChannel();
     this.own = new Announcement(column, 0, false);
@@ -178,6 +177,6 @@ final class Keepers implements Endpoint {
   }
 
   private IntStream laneNumbers(Column column) {
-    return IntStream.range(0, lanesPerHome).filter(column::keeps);
+    return IntStream.range(0, Topology.LANES_PER_HOME).filter(column::keeps);
   }
 }

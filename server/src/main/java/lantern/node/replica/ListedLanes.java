@@ -50,7 +50,11 @@ final class ListedLanes {
   /** Each foreign lane's part of a budget, among those of this replica's column. */
   long shareOf(long bytes) {
     return bytes
-        / Math.max(1, foreign().stream().filter(it -> column.keeps(it.id().number())).count());
+        / Math.max(1, foreign().stream().filter(it -> column.keeps(columnIndex(it.id()))).count());
+  }
+
+  int columnIndex(LaneId foreign) {
+    return topology.columnIndex(region, foreign);
   }
 
   /** Those that vote in any home, as far as the lanes that are kept here show. */
@@ -77,7 +81,7 @@ final class ListedLanes {
 
   private Lane open(LaneId id) {
     var lane = open.apply(id);
-    if (!id.home().equals(region) && !column.keeps(id.number())) lane.disown();
+    if (!id.home().equals(region) && !column.keeps(columnIndex(id))) lane.disown();
     return lane;
   }
 }

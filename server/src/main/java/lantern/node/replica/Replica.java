@@ -170,7 +170,7 @@ public final class Replica {
             reserve,
             random,
             nowNanos);
-    foreignLanes = new ForeignLanes(column, listed.foreign(), keepers, relay, nowNanos);
+    foreignLanes = new ForeignLanes(column, listed::columnIndex, keepers, relay, nowNanos);
     topology.follow(atNanos -> foreignLanes.list(listed.foreign(), atNanos), nowNanos);
     rounds = new ApplyRounds(lanes, homeLanes, consensus::leads, Metronome.of(topology, region));
     var notices = health.control().openChannel();

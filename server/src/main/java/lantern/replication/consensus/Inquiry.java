@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import lantern.base.cluster.Column;
+import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -40,13 +40,14 @@ final class Inquiry {
    *     hearsay
    */
   record Answer(List<LogId> logIds, int unkeptLanes) {
-    boolean covers(Column column) {
-      return IntStream.range(0, logIds.size())
-          .noneMatch(lane -> column.keeps(lane) && (unkeptLanes >> lane & 1) == 1);
+    boolean covers(List<LaneId> lanes) {
+      return lanes.stream().noneMatch(lane -> (unkeptLanes >> lane.number() & 1) == 1);
     }
   }
 
-  private final Column column;
+  /** Those of the home that the column keeps. */
+  private final List<LaneId> lanes;
+
   private final Network network;
   private final long startedAtNanos;
   private final int answersWanted;
@@ -65,6 +66,7 @@ final class Inquiry {
 
   Inquiry(
       Topology topology,
+      Region home,
       Region region,
       Column column,
       Network network,
@@ -72,7 +74,10 @@ final class Inquiry {
       long nowNanos) {
     var replicas = topology.replicas(region);
     Predicate<ReplicaId> isPresumed = id -> topology.presumedColumn(id).equals(column);
-    this.column = column;
+    this.lanes =
+        topology.lanes(home).stream()
+            .filter(it -> column.keeps(topology.columnIndex(region, it)))
+            .toList();
     this.network = network;
     this.startedAtNanos = nowNanos;
     this.redialAtNanos = nowNanos;
@@ -98,7 +103,7 @@ final class Inquiry {
   void receive(Link link, Answer answer) {
     if (links.remove(link) == null) return;
     answers.add(answer);
-    if (answer.covers(column)) keepersAnswered++;
+    if (answer.covers(lanes)) keepersAnswered++;
     untried.remove(link.peer());
     link.close();
   }

@@ -69,7 +69,7 @@ public final class Witnesses implements Endpoint {
       for (var region : topology.regionsKeeping(home)) {
         if (region.equals(home)) continue;
         for (var column : topology.columns(region)) {
-          inquiries.add(new Inquiry(topology, region, column, network, random, nowNanos));
+          inquiries.add(new Inquiry(topology, home, region, column, network, random, nowNanos));
         }
       }
     }
