@@ -109,7 +109,9 @@ public final class Health implements Endpoint {
     var homeLanes = lanes.stream().filter(lane -> lane.id().home().equals(region)).toList();
     chokes = new Chokes(ids.size(), nowNanos);
     pauses = new Pauses(nowNanos);
-    vitals = new Vitals(homeLanes, lanes, nowNanos);
+    vitals =
+        new Vitals(
+            homeLanes, lanes, topology.columns(topology.regionOf(self)).size() > 1, nowNanos);
     judge = new HostJudge(nowNanos);
     placement = new Placement(self, neighbours, chokes, nowNanos);
     usual = neighbours.usual();

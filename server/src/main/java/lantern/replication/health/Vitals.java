@@ -30,6 +30,8 @@ final class Vitals {
   private final List<Lane> lanes;
 
   /** For its column's lanes, of each home that is spread over columns. */
+  private final boolean hasColumns;
+
   private final Map<Lane, String> columnKeys = new HashMap<>();
 
   private final List<Lane> homeLanes;
@@ -54,7 +56,8 @@ final class Vitals {
   private long hungUntilNanos;
   private boolean isSampleDue;
 
-  Vitals(List<Lane> homeLanes, List<Lane> lanes, long nowNanos) {
+  Vitals(List<Lane> homeLanes, List<Lane> lanes, boolean hasColumns, long nowNanos) {
+    this.hasColumns = hasColumns;
     this.lanes = lanes;
     this.homeLanes = homeLanes;
     this.turnedAtNanos = nowNanos;
@@ -76,7 +79,7 @@ final class Vitals {
     peakLags.keySet().retainAll(lanes);
     for (var ofHome : lanes.stream().collect(groupingBy(lane -> lane.id().home())).values()) {
       var own = ofHome.stream().filter(lane -> lane.keeping() == Lane.Keeping.OWN).toList();
-      if (own.size() < ofHome.size())
+      if (hasColumns && !homeLanes.containsAll(ofHome))
         own.forEach(lane -> columnKeys.put(lane, Waits.columnKey(own.getFirst().id())));
     }
     workerWatch = new WorkerWatch(watched);
