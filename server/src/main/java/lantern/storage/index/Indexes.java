@@ -118,7 +118,10 @@ public final class Indexes implements AutoCloseable {
   private LaneFiles.Sizing sizing(Topology topology, Duration retention) {
     long keptLanes =
         topology.lanes().stream()
-            .filter(lane -> lane.home().equals(ownRegion) || column.keeps(lane.number()))
+            .filter(
+                lane ->
+                    lane.home().equals(ownRegion)
+                        || column.keeps(topology.columnIndex(ownRegion, lane)))
             .count();
     return new LaneFiles.Sizing(
         topology.replicas(ownRegion).size() == 1, retention, limits.runsBytes() / keptLanes);
@@ -138,7 +141,12 @@ public final class Indexes implements AutoCloseable {
       var reader = readers.get(lanes.size() % READ_THREADS);
       var transfers = new Transfers(reader, shared.wakeCore(), this::topicsInMemory);
       var indexer =
-          new Indexer(laneFiles, shared, threads.get(lanes.size() % threads.size()), transfers);
+          new Indexer(
+              laneFiles,
+              shared,
+              threads.get(lanes.size() % threads.size()),
+              transfers,
+              lanes.get(new LaneId(lane.home(), 0)));
       lanes.put(lane, indexer);
       applied.put(lane, new AppliedLog(indexer::history, laneFiles.log(), fetcher, reader));
     }
