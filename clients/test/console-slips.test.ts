@@ -9,6 +9,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import type { Page } from 'playwright-core';
 import { Cluster, LAUNCHER } from './cluster.ts';
 import { newPage } from './console.ts';
+import { tokenOf } from './people.ts';
 
 let cluster: Cluster;
 let token: string;
@@ -33,9 +34,9 @@ async function enter(page: Page, field: string, text: string) {
   await page.evaluate('new Promise(requestAnimationFrame)');
 }
 
-async function openBoard(t: TestContext, topic: string) {
+async function openBoard(t: TestContext, topic: string, own = token) {
   const page = await newPage(t);
-  await page.addInitScript(`sessionStorage['lantern-admin-token'] = '${token}'`);
+  await page.addInitScript(`sessionStorage['lantern-admin-token'] = '${own}'`);
   await page.goto(readFileSync(join(cluster.folder, 'dev', 'dev.url'), 'utf8').trim());
   await enter(page, 'Topic', topic);
   for (const region of ['lisbon', 'sydney']) await side(page, region).getByText('live').waitFor();
@@ -55,6 +56,30 @@ test('a double click moves no other card', async (t) => {
   const reply = await fetch(url, { headers: { authorization: `Bearer ${token}` } });
   const { events }: { events: { data: { card: number } }[] } = await reply.json();
   deepEqual([...new Set(events.map(({ data }) => data.card))], [0]);
+});
+
+test('the board shows who is there and the latest value, and a revoked side clears', async (t) => {
+  const all = ['*'];
+  const grant = { admin: true, revoke: true, subscribe: all, publish: all, presence: all };
+  const page = await openBoard(t, 'lisbon/people', tokenOf(cluster, grant));
+  const [lisbon, sydney] = [side(page, 'lisbon'), side(page, 'sydney')];
+  await sydney.getByText('2 here').waitFor();
+  await card(page, 'lisbon', 'To do').hover();
+  await sydney.locator('.eyed', { hasText: 'Sketch the logo' }).waitFor();
+  await card(page, 'lisbon', 'To do').click();
+  await sydney.getByText('latest value #1').waitFor();
+
+  await sydney.getByRole('button', { name: 'revoke this user' }).click();
+
+  await sydney.getByText('signed out').waitFor();
+  equal(await sydney.getByText('Sketch the logo').count(), 0);
+  await lisbon.getByText('1 here').waitFor();
+  await sydney.getByRole('button', { name: 'sign in again' }).click();
+  await card(page, 'sydney', 'Doing').waitFor();
+  for (const shown of ['', token, tokenOf(cluster, grant, { sub: 'former' })]) {
+    const headers = { authorization: `Bearer ${shown}` };
+    equal((await fetch(new URL('dev/token?demo-lisbon', page.url()), { headers })).status, 403);
+  }
 });
 
 test('the topic outlasts a reload', async (t) => {

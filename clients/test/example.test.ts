@@ -7,12 +7,13 @@ import { join } from 'node:path';
 import { test } from 'node:test';
 import type { Page } from 'playwright-core';
 import { answers, Cluster, end, freePort, LAUNCHER, ROOT, until } from './cluster.ts';
+import { tokenOf } from './people.ts';
 import { Postgres } from './postgres.ts';
 import { launchChromium } from './web.ts';
 
-test('two pages of the example follow moves, a freeze, a lost network, a restore and a wrong event', async (t) => {
+test('two pages of the example follow moves, a freeze, a lost network, a restore, a wrong event and a removal', async (t) => {
   const [cluster, postgres, browser, port] = await Promise.all([
-    Cluster.start('--regions', 'lisbon', '--replicas', '3'),
+    Cluster.start('--regions', 'lisbon', '--replicas', '3', '--auth'),
     Postgres.create(),
     launchChromium(t),
     freePort(),
@@ -22,6 +23,13 @@ test('two pages of the example follow moves, a freeze, a lost network, a restore
     ...process.env,
     DATABASE_URL: postgres.url,
     LANTERN_URL: cluster.addresses('lisbon').join(),
+    LANTERN_SECRET_FILE: join(cluster.folder, 'dev', 'jwt.key'),
+    LANTERN_TOKEN: tokenOf(cluster, {
+      subscribe: ['*'],
+      publish: ['*'],
+      reset: ['*'],
+      revoke: true,
+    }),
     PORT: `${port}`,
   };
   const programs = [
@@ -57,7 +65,7 @@ test('two pages of the example follow moves, a freeze, a lost network, a restore
   await two.getByText('2 here').waitFor();
   await card(one, 'todo', 'Ship').hover();
   await two.locator('[style*=orange]', { hasText: 'Ship' }).waitFor();
-  equal(sockets.size, 1, 'four hooks, each mounted twice, share one socket');
+  equal(sockets.size, 1, 'five hooks, each mounted twice, share one socket');
 
   const { host } = new URL([...sockets][0]?.url() ?? '');
   const own = cluster.replicas.find(({ client }) => client.endsWith(host))?.id ?? '';
@@ -98,5 +106,12 @@ test('two pages of the example follow moves, a freeze, a lost network, a restore
   const pulse = `select from public_lantern.lantern_generations
     where home = '/pulse' and written_at > now() - interval '3 s'`;
   await until('the app has a pulse', async () => (await postgres.pool.query(pulse)).rowCount);
+
+  const user = /guest-\w+/.exec(await two.getByText('You are').innerText());
+  await one.getByText(`The newest guest is ${user}.`).waitFor();
+  await one.getByRole('button', { name: `Remove ${user}` }).click();
+  await two.getByText('You were removed').waitFor();
+  equal(await two.getByRole('button').count(), 0);
+  await one.getByText('1 here').waitFor();
   deepEqual(errors, []);
 });

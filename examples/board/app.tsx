@@ -1,11 +1,12 @@
 import type { Lantern } from 'lantern-client';
-import { useBoard, useLantern, usePresence, useStatus } from 'lantern-client/react';
+import { useBoard, useLantern, usePresence, useStatus, useValue } from 'lantern-client/react';
 import { StrictMode, useState } from 'react';
 import { createRoot } from 'react-dom/client';
 
-declare const SETTINGS: { addresses: string[]; topic: string };
+declare const SETTINGS: { addresses: string[]; topic: string; newestGuest: string };
 
 type Cards = Record<string, string>;
+type Guest = { user: string; session: string };
 type Props = { lantern?: Lantern };
 
 const COLUMNS = ['todo', 'doing', 'done'];
@@ -23,9 +24,9 @@ function Board({ lantern }: Props) {
   const [pointed, point] = useState<string | null>(null);
   const { count, members, id } = usePresence(lantern, SETTINGS.topic, pointed);
   const isEyed = (card: string) => members.some((tab) => tab.id !== id && tab.state === card);
-  const move = async (card: string, column = 'todo') => {
-    const query = new URLSearchParams({ card, column });
-    const response = await fetch(`/move?${query}`, { method: 'POST' }).catch(() => undefined);
+  const post = async (path: string, query: Record<string, string>) => {
+    const url = `${path}?${new URLSearchParams(query)}`;
+    const response = await fetch(url, { method: 'POST' }).catch(() => undefined);
     setFailed(!response?.ok);
   };
   return (
@@ -39,7 +40,7 @@ function Board({ lantern }: Props) {
               <button
                 type="button"
                 key={card}
-                onClick={() => move(card, COLUMNS[index + 1])}
+                onClick={() => post('/move', { card, column: COLUMNS[index + 1] ?? 'todo' })}
                 onPointerEnter={() => point(card)}
                 onPointerLeave={() => point(null)}
                 style={{ outline: isEyed(card) ? '2px solid orange' : undefined }}
@@ -50,9 +51,18 @@ function Board({ lantern }: Props) {
         </fieldset>
       ))}
       <p>{`${count} here`}</p>
+      {members
+        .filter((tab) => tab.id !== id)
+        .map(({ user, id }) => (
+          <button
+            type="button"
+            key={id}
+            onClick={() => post('/remove', { user })}
+          >{`Remove ${user}`}</button>
+        ))}
       {lagMs ? <p>{`Moves are ${Math.round(lagMs / 1000)} s behind the database.`}</p> : null}
       {resets > 0 && <p>The board was reloaded.</p>}
-      {failed && <p role="alert">That move may not have been saved.</p>}
+      {failed && <p role="alert">That may not have been saved.</p>}
     </>
   );
 }
@@ -65,19 +75,40 @@ function Progress({ lantern }: Props) {
   );
 }
 
-function App() {
-  const lantern = useLantern({ addresses: SETTINGS.addresses });
+/** A widget needs no snapshot: it is sent the latest value at once. */
+function NewestGuest({ lantern }: Props) {
+  const { value } = useValue<string>(lantern, SETTINGS.newestGuest);
+  return value ? <p>{`The newest guest is ${value}.`}</p> : null;
+}
+
+function App({ guest }: { guest: Guest }) {
+  const [isSignedOut, setSignedOut] = useState(false);
+  const lantern = useLantern({
+    addresses: SETTINGS.addresses,
+    user: guest.user,
+    token: async () => (await fetch(`/token?${new URLSearchParams(guest)}`)).json(),
+    onError: (error) => (error.code === 'signed_out' ? setSignedOut(true) : console.warn(error)),
+  });
+  const status = useStatus(lantern, SETTINGS.topic);
+  if (isSignedOut) return <p role="alert">You were removed from this board.</p>;
   return (
     <>
-      <p role="status">{useStatus(lantern, SETTINGS.topic)}</p>
+      <p role="status">{status}</p>
+      <p>{`You are ${guest.user}.`}</p>
       <Board lantern={lantern} />
       <Progress lantern={lantern} />
+      <NewestGuest lantern={lantern} />
     </>
   );
 }
 
-createRoot(document.querySelector('main') as Element).render(
-  <StrictMode>
-    <App />
-  </StrictMode>,
-);
+async function start() {
+  const guest: Guest = await (await fetch('/guest', { method: 'POST' })).json();
+  createRoot(document.querySelector('main') as Element).render(
+    <StrictMode>
+      <App guest={guest} />
+    </StrictMode>,
+  );
+}
+
+void start();

@@ -1,19 +1,25 @@
 import { createServer } from 'node:http';
 import { fileURLToPath } from 'node:url';
 import { buildSync } from 'esbuild';
+import { Publisher } from 'lantern-client';
 import pg from 'pg';
+import { admit, signOut, tokenFor } from './guests.ts';
 
 const { DATABASE_URL, LANTERN_URL = 'http://127.0.0.1:8501', PORT = '3000' } = process.env;
 const TOPIC = 'lisbon/example/board';
+const NEWEST_GUEST = 'lisbon/example/newest-guest';
 const PAGE = '<!doctype html><title>Board</title><main></main><script src="/app.js"></script>';
 
 const db = new pg.Pool({ connectionString: DATABASE_URL }).on('error', console.warn);
 // Tells the relay that the app still uses this database. If that stops, pages say `lagging`.
 setInterval(() => db.query('select lantern_pulse()').catch(console.warn), 3_000);
 
+const addresses = LANTERN_URL.split(',');
+const publisher = new Publisher({ addresses, token: process.env.LANTERN_TOKEN });
+
 const app = buildSync({
   entryPoints: [fileURLToPath(new URL('app.tsx', import.meta.url))],
-  define: { SETTINGS: JSON.stringify({ addresses: LANTERN_URL.split(','), topic: TOPIC }) },
+  define: { SETTINGS: JSON.stringify({ addresses, topic: TOPIC, newestGuest: NEWEST_GUEST }) },
   bundle: true,
   write: false,
 }).outputFiles[0]?.text;
@@ -41,13 +47,30 @@ async function move(card: string | null, column: string | null) {
   );
 }
 
+/** The widget's value is in no database. Lantern keeps it, and each new one replaces it. */
+function welcome() {
+  const guest = admit();
+  publisher.publish(NEWEST_GUEST, guest.user, { keep: '7d' }).catch(console.warn);
+  return JSON.stringify(guest);
+}
+
+/** The session ends first, or the page would fetch a new token when Lantern closes its socket. */
+async function remove(user: string) {
+  signOut(user);
+  await publisher.revoke({ sub: user });
+}
+
 createServer(async ({ method, url = '' }, response) => {
   const send = (type: string, body?: string) =>
     response.writeHead(200, { 'content-type': type, 'cache-control': 'no-store' }).end(body);
   try {
     const { pathname, searchParams } = new URL(url, 'http://app');
-    if (method === 'POST') {
-      await move(searchParams.get('card'), searchParams.get('column'));
+    if (pathname === '/guest') send('application/json', welcome());
+    else if (pathname === '/token')
+      send('application/json', JSON.stringify(tokenFor(Object.fromEntries(searchParams))));
+    else if (method === 'POST') {
+      if (pathname === '/remove') await remove(searchParams.get('user') ?? '');
+      else await move(searchParams.get('card'), searchParams.get('column'));
       response.writeHead(204).end();
     } else if (pathname === '/board') send('application/json', await snapshot());
     else if (pathname === '/app.js') send('text/javascript', app);

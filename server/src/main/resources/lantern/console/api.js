@@ -88,6 +88,12 @@ export const order = async (words) =>
 export const demoBoard = async (topic) =>
   parse(await request(`dev/board?${encodeURIComponent(topic)}`, {}));
 
+/** Null unless the page's own token may revoke. @type {(user: string) => Promise<string | null>} */
+export async function demoToken(user) {
+  const response = await request(`dev/token?${user}`, withToken());
+  return response.status === 403 ? null : parse(response);
+}
+
 const withToken = () => (token() ? { headers: { Authorization: `Bearer ${token()}` } } : {});
 
 /** @type {(path: string, init: RequestInit) => Promise<Response>} */

@@ -59,7 +59,9 @@ export class Demo {
       h(
         'div',
         { class: 'viewers' },
-        this.#viewers.map((viewer) => viewer.view(controls(viewer.region))),
+        this.#viewers.map((viewer) =>
+          viewer.view(controls(viewer.region), () => this.#open(this.#topic)),
+        ),
       ),
     ];
   }

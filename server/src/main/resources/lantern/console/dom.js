@@ -4,7 +4,7 @@
 /** @typedef {Node | string | false | null | undefined} Child */
 /** @typedef {Record<string, string | number | boolean | undefined | ((event: Event) => void)>} Props */
 
-const HANDLERS = /** @type {const} */ (['onclick', 'onchange']);
+const HANDLERS = /** @type {const} */ (['onclick', 'onchange', 'onpointerenter', 'onpointerleave']);
 
 /** @type {(tag: string, props?: Props, ...children: (Child | Child[])[]) => Element} */
 export const h = (tag, props = {}, ...children) =>

@@ -2,6 +2,7 @@ import { Lantern, LanternError, Publisher } from '../client.js';
 import { demoBoard, token } from './api.js';
 import { h } from './dom.js';
 import { duration } from './format.js';
+import { Visitor } from './visitor.js';
 
 /** @import { LanternEvent, Position, Subscription, TopicState } from '../client.js' */
 /** @typedef {{card: number, column: number, sent_ms?: number}} Move */
@@ -46,6 +47,7 @@ export class Viewer {
   #changed;
   #lantern;
   #publisher;
+  #visitor;
 
   /** @param {string} region @param {string[]} addresses @param {string} topic @param {() => void} changed */
   constructor(region, addresses, topic, changed) {
@@ -54,7 +56,13 @@ export class Viewer {
     this.#changed = changed;
     const access = { addresses, token: token() };
     this.#publisher = new Publisher({ ...access, timeoutMs: PUBLISH_TIMEOUT_MS });
-    this.#lantern = new Lantern({ ...access, onError: changed });
+    const visitor = new Visitor(region, changed);
+    this.#visitor = visitor;
+    this.#lantern = new Lantern({
+      addresses,
+      token: token() && (() => visitor.token()),
+      onError: changed,
+    });
     try {
       this.#lantern.follow(topic, {
         load: (latest) => this.#load(latest),
@@ -65,6 +73,7 @@ export class Viewer {
         },
         onError: (error) => this.#refused(error),
       });
+      visitor.enter(this.#lantern, topic);
     } catch (badTopic) {
       this.#refused(badTopic);
     }
@@ -94,7 +103,7 @@ export class Viewer {
     // A browser's publish that fails is in doubt for 13 s, so none is sent that is sure to fail.
     if (this.#state === 'cut_off') return `Not saved: cut off from ${this.#topic.split('/')[0]}`;
     try {
-      await this.#publisher.publish(this.#topic, { ...move, sent_ms: Date.now() });
+      await this.#publisher.publish(this.#topic, { ...move, sent_ms: Date.now() }, { keep: '1d' });
       return undefined;
     } catch (error) {
       // A move names its column, so it does not need the earlier one that failed.
@@ -107,8 +116,14 @@ export class Viewer {
     this.#lantern.close();
   }
 
-  /** @param {Element[]} controls */
-  view(controls) {
+  /** @param {Element[]} controls @param {() => void} signIn */
+  view(controls, signIn) {
+    if (this.#lantern.error) {
+      return this.#frame('signed_out', [
+        h('p', {}, "Lantern closed this user's connection, and its backend gave it no new token."),
+        h('button', { key: `${this.region} sign in`, onclick: signIn }, 'sign in again'),
+      ]);
+    }
     const column = (/** @type {string} */ name, /** @type {number} */ index) =>
       h(
         'div',
@@ -126,7 +141,18 @@ export class Viewer {
         tookMs !== null && h('span', {}, duration(tookMs)),
       ),
     );
-    const state = this.#refusal ? 'refused' : this.#state;
+    return this.#frame(this.#refusal ? 'refused' : this.#state, [
+      h('div', { class: 'board' }, COLUMNS.map(column)),
+      this.#awaited && h('p', {}, 'The latest moves have not reached this region.'),
+      h('ol', { class: 'events' }, events),
+      this.#visitor.view(this.#publisher, (error) => this.#refused(error)),
+      h('div', { class: 'switches' }, controls),
+      this.#refusal && h('p', { class: 'refusal', role: 'alert' }, this.#refusal),
+    ]);
+  }
+
+  /** @param {string} state @param {import('./dom.js').Child[]} parts */
+  #frame(state, parts) {
     return h(
       'article',
       { 'aria-label': `Seen from ${this.region}` },
@@ -136,11 +162,7 @@ export class Viewer {
         `Seen from ${this.region}`,
         h('span', { class: `pill ${state}` }, state.replace('_', ' ')),
       ),
-      h('div', { class: 'board' }, COLUMNS.map(column)),
-      this.#awaited && h('p', {}, 'The latest moves have not reached this region.'),
-      h('ol', { class: 'events' }, events),
-      h('div', { class: 'switches' }, controls),
-      this.#refusal && h('p', { class: 'refusal', role: 'alert' }, this.#refusal),
+      parts,
     );
   }
 
@@ -150,7 +172,13 @@ export class Viewer {
     const look = move?.refusal ? 'refused' : move ? 'moving' : card === this.#lastMoved && 'moved';
     return h(
       'button',
-      { key: `${this.region} card ${card}`, class: look, onclick: () => this.advance(card) },
+      {
+        key: `${this.region} card ${card}`,
+        class: `${look || ''} ${this.#visitor.isEyed(card) ? 'eyed' : ''}`,
+        onclick: () => this.advance(card),
+        onpointerenter: () => this.#visitor.point(card),
+        onpointerleave: () => this.#visitor.point(null),
+      },
       CARDS[card],
       move?.refusal && h('span', { role: 'alert' }, move.refusal),
       look === 'moving' && this.#state !== 'live' && h('span', {}, 'Waiting for an answer'),

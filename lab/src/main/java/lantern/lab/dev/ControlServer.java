@@ -87,11 +87,20 @@ final class ControlServer implements AutoCloseable {
               .snapshot(String.valueOf(exchange.getRequestURI().getQuery()))
               .map(board -> AdminReply.json(200, board))
               .orElse(AdminReply.text(503, "the board's home does not answer"));
+      case "/dev/token" -> demoToken(exchange);
       case "/dev/state" -> AdminReply.json(200, DevState.of(cluster));
       case "/v1/cluster", "/v1/topic" -> passOn(exchange, VIEW_TIMEOUT);
       case "/v1/cluster/connections", "/v1/cluster/usage" -> passOn(exchange, INQUIRY_TIMEOUT);
       default -> ConsoleFiles.find(path).orElse(AdminReply.text(404, "no such page"));
     };
+  }
+
+  private AdminReply demoToken(HttpExchange exchange) {
+    String shown = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
+    String user = String.valueOf(exchange.getRequestURI().getQuery());
+    return DemoUsers.tokenFor(user, shown.replaceFirst("^Bearer ", ""), cluster.config())
+        .map(token -> AdminReply.json(200, token))
+        .orElse(AdminReply.text(403, "this needs the token that `lantern dev --auth` printed"));
   }
 
   private AdminReply obey(List<String> words) {
