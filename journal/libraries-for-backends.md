@@ -1,0 +1,45 @@
+# Libraries for backends
+
+## The problem
+
+Backends are written in Python and Java, and only JavaScript could subscribe. Each new library must keep the same rules about keys, windows, doubt and cursors. Until now each language had its own tests of those, so nothing showed that they agreed.
+
+## One suite
+
+| Option | Verdict |
+|---|---|
+| Scripts of exact requests and answers, in a data file | Not built. Libraries rightly differ in how they batch, and a busy machine adds a reconnect that no script foresaw |
+| **A server that misbehaves for a few listed steps, and then behaves well** | Chosen. A case checks what the application saw in the end |
+
+An adapter holds many clients, so one process plays 16 cases side by side. A library's cases then take about 15 s, of which 14 s is the wait that a doubtful event owes.
+
+Eight faults were put into the Python library, one at a time, and the suite caught each: no wait after a doubt, no doubt at all, no check of numbers, an old stream's frames given to a new one, a slow reader taken for silence, no back pressure, unchecked JSON text, and a reset that raised nothing.
+
+**A case that was wrong.** One case required the second socket to go to another address. It failed when the machine ran out of ports, since the client rightly moved on twice. The first address now refuses new sockets, so the case needs no such count.
+
+**Not covered.** The suite does not check the retry budget's size, the shrinking of requests on a slow uplink, or a machine that sleeps. TypeScript and Java have unit tests of those. Python's code for them follows TypeScript's, and has no test.
+
+## A slow Python loop
+
+| Option | Verdict |
+|---|---|
+| Stop reading the socket while any subscription is full | A program that awaits one topic while another is full would wait for ever |
+| Unsubscribe from a full topic at once | Every replay fills the buffer, so it would throw away the frames in flight again and again |
+| A socket for each subscription | An indexer of 1,000 topics would take 1,000 sockets |
+| **Stop reading, and unsubscribe after 100 ms if other topics are waiting** | Chosen |
+
+Only the last was built. Java needs none of this, because its listeners are called in turn.
+
+The JavaScript client shares one stream among a topic's readers, which takes most of its 275-line `Channel`. Backends seldom read a topic twice, so their libraries give a second reader a second socket.
+
+## Tokens' limits
+
+A replica always refuses a request that holds more than a second's worth of a token's limit. The first plan was to halve the request on each refusal. From 1,000 events to 10, that is seven refusals, each with a wait of over a second. The publisher already holds the token, so it reads the limits from there.
+
+## `wrong_region`
+
+Trying the next address would often succeed. But a refused event has already reached a region that must not have it, and a retry could carry it to another. So the event fails, and only later events move on.
+
+## The API files
+
+Schemas must let clients accept new fields, and such schemas would pass any traffic that gains one. So the check closes every object before it compares. A new field in the server then fails a test until the files list it.
