@@ -27,6 +27,8 @@ The first idea was to refuse every publish to a home with a list until the featu
 
 A folder of 0.5.0 has no record of what is in force. Upgrading with a list in the file would have deleted copies with no order. Such a folder now counts as having kept everything.
 
+This was tried once on two real regions of one replica, upgraded from 0.5.0 with a list in the new file. Publishes and reads went on, and `lantern config apply` refused both while the releases were mixed and during the trial. After `lantern upgrade finish`, it left no file of the home in the other region.
+
 ## Two regions behind one egress
 
 In `OneBuildingTest`, a write-only home and a listed region share an egress, and two listed regions are far away. The home's feed is 300 kB/s. The figures are the worst reported lag of any listed region, in ms, in each 10 s after the cap began. Each row is one simulated run.
