@@ -78,3 +78,28 @@ One lane means one column, so every replica takes the whole feed, and few puller
 - The newer build's first run began 18 s late, since the generators were cold. So its cut fell in the wrong phase, 3 s before the starved hosts were let go. Its figures for the cut are read from the seconds. Allow 110 s for a cluster's first run.
 - In the two short runs I set the kill for the second in which the load ended. They say nothing of deaths under load.
 - The generator reports a subscription that is still behind at the end as `LOST`. Three runs ended so. The counts fell steadily to the last, and the one run that was given time and good cores reached none. That suggests slow returns and no loss, but does not prove it.
+
+### What the logs showed later
+
+- The 7 s acknowledgements were partly the generator's. It gave requests to connections that were still shaking hands behind the storm, while warm ones stood idle. My first fix of that was not run before it was committed, and stopped every TLS run for ten minutes.
+- The stragglers met full replicas. After 13 died, 15 of the 27 survivors were at their 20,000 files, and refused 25,640 connections.
+
+### The same changes on one machine
+
+Three runs each, in turns. Other tenants disturbed every run of the first row but the last.
+
+| | 0.5.0 | 39c22aa9 |
+|---|---|---|
+| `bench/steady`, cores | 1.393, 1.395, 1.390 | 1.351, 1.379, 1.148 |
+| A small storm, ms | 1062, 995, 1037 | 996, 985, 1025 |
+| A quiet project's p99 beside a flood, ms | 84, 53, 72 | 123, 84, 112 |
+| That flood, stored a second | 171 to 192 thousand | 329 to 344 thousand |
+
+## The run after columns of whole homes
+
+**The questions.** One machine cannot fill 40 replicas' networks, which is what broke one lane.
+
+1. With columns of whole homes, should a new home have 8 lanes, 2 or 1?
+2. What bounds a storm and a returning region now? Four replicas run under a profiler.
+
+It uses the same layout, and `one-region-short.yaml` to keep the price down.
