@@ -122,7 +122,7 @@ final class DatagramSocket implements Datagrams {
     }
     world.relayJudge.arrived(from, process, datagram, leftAtNanos, sentAtNanos);
     unread.add(new Unread(from, datagram));
-    if (unread.size() == 1) process.input(this::read);
+    if (unread.size() == 1) process.read(this::read);
   }
 
   private void read() {

@@ -44,8 +44,10 @@ public abstract class Program {
   private final List<LongConsumer> beforeDelivery = new ArrayList<>();
 
   private final List<Runnable> unread = new ArrayList<>();
+  private final List<Runnable> inSockets = new ArrayList<>();
   private Delivery delivery;
   private long turnAtNanos = NEVER;
+  private long readPlans;
   private int pauses;
 
   Program(Host host) {
@@ -149,6 +151,34 @@ public abstract class Program {
     }
   }
 
+  /** The same for what has come to a socket of the core's, which may be resting from them. */
+  void read(Runnable input) {
+    long readAtNanos = this instanceof Instance it ? it.replica.readAtNanos() : Long.MIN_VALUE;
+    if (inSockets.isEmpty() && readAtNanos <= nowNanos()) {
+      input(input);
+    } else {
+      inSockets.add(input);
+      if (inSockets.size() == 1) readIfRested();
+    }
+  }
+
+  private void readIfRested() {
+    if (inSockets.isEmpty() || ended) return;
+    long restNanos = ((Instance) this).replica.readAtNanos() - nowNanos();
+    if (restNanos > 0) {
+      long plan = ++readPlans;
+      world.time.after(
+          restNanos,
+          () -> {
+            if (plan == readPlans) readIfRested();
+          });
+      return;
+    }
+    var waiting = List.copyOf(inSockets);
+    inSockets.clear();
+    waiting.forEach(this::input);
+  }
+
   /** Runs a worker's step, now or when the process thaws. */
   void whenAwake(Runnable step) {
     if (ended) return;
@@ -210,6 +240,7 @@ public abstract class Program {
     if (delivery != null && delivery.work(nowNanos)) waitNanos = 0;
     planTurn(world.time.nowNanos() + Math.max(waitNanos, 0) + TURN_NANOS);
     turned();
+    readIfRested();
     if (busyNanos == 0) return;
     pauses++;
     world.time.after(busyNanos, () -> thaw(() -> false));

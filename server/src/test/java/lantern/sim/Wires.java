@@ -209,8 +209,14 @@ public final class Wires {
         outgoingBytes -= arrived.getLast().length;
       }
       if (!outgoing.isEmpty()) world.time.at(outgoing.peek().dueNanos, this::arrive);
-      if (!other.closed) other.process.input(() -> arrived.forEach(other::read));
+      if (!other.closed) other.take(arrived);
       else if (!closed) world.time.after(path(remote, process.host).delayNanos, this::refused);
+    }
+
+    /** Slices have threads of their own. */
+    private void take(List<byte[]> frames) {
+      if (service == Service.GATEWAY) process.input(() -> frames.forEach(this::read));
+      else process.read(() -> frames.forEach(this::read));
     }
 
     private void refused() {

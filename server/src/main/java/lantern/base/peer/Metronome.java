@@ -32,13 +32,18 @@ public final class Metronome {
     return (Math.floorDiv(nowNanos, periodNanos) + 1) * periodNanos;
   }
 
+  /** When the first beat after this time begins. */
+  public long after(long nanos) {
+    return next(beatNanos, nanos);
+  }
+
   public boolean isDue(long nowNanos) {
     return nowNanos >= dueAtNanos;
   }
 
   /** Says that the stage has run in the present beat. */
   public void spend(long nowNanos) {
-    dueAtNanos = next(beatNanos, nowNanos);
+    dueAtNanos = after(nowNanos);
   }
 
   /** When the beat that was last spent ends. */
@@ -48,10 +53,6 @@ public final class Metronome {
 
   /** By then the stage before this one has had its part of the next beat. */
   public long offbeatAtNanos() {
-    return dueAtNanos + halfNanos();
-  }
-
-  public long halfNanos() {
-    return beatNanos / 2;
+    return dueAtNanos + beatNanos / 2;
   }
 }

@@ -29,14 +29,18 @@ final class ApplyRounds {
 
   /** Returns whether more can be applied at once. */
   boolean apply(long nowNanos) {
+    if (!beat.isDue(nowNanos)) return applyLed();
+    if (isAnyWaiting()) beat.spend(nowNanos);
+    isOwed = false;
     boolean hasMore = false;
-    if (beat.isDue(nowNanos)) {
-      if (isAnyWaiting()) beat.spend(nowNanos);
-      isOwed = false;
-      for (var lane : lanes) hasMore |= lane.apply();
-    } else {
-      for (var lane : homeLanes) if (isLed.test(lane.id())) hasMore |= lane.apply();
-    }
+    for (var lane : lanes) hasMore |= lane.apply();
+    return hasMore;
+  }
+
+  /** The same, for the lanes that are led here. */
+  boolean applyLed() {
+    boolean hasMore = false;
+    for (var lane : homeLanes) if (isLed.test(lane.id())) hasMore |= lane.apply();
     return hasMore;
   }
 
@@ -45,11 +49,6 @@ final class ApplyRounds {
     if (!isAnyWaiting()) return Long.MAX_VALUE;
     if (!beat.isDue(nowNanos)) return beat.dueAtNanos();
     return apply(nowNanos) ? nowNanos : Long.MAX_VALUE;
-  }
-
-  boolean isAnyLed() {
-    for (var lane : homeLanes) if (isLed.test(lane.id())) return true;
-    return false;
   }
 
   private boolean isAnyWaiting() {

@@ -87,6 +87,7 @@ public final class Replica {
   private final Keepers keepers;
   private final ForeignLanes foreignLanes;
   private final ApplyRounds rounds;
+  private final Rhythm rhythm;
   private final Upgrade upgrade;
   private Phase phase = new Phase.Starting();
   private boolean wasOvertaken;
@@ -173,6 +174,7 @@ public final class Replica {
     foreignLanes = new ForeignLanes(column, listed::columnIndex, keepers, relay, nowNanos);
     topology.follow(atNanos -> foreignLanes.list(listed.foreign(), atNanos), nowNanos);
     rounds = new ApplyRounds(lanes, homeLanes, consensus::leads, Metronome.of(topology, region));
+    rhythm = new Rhythm(Metronome.of(topology, region), column.count() > 1);
     var notices = health.control().openChannel();
     upgrade = new Upgrade(self, topology, levels, consensus::foundedAt, notices, wan, nowNanos);
     // Of two dials that cross, one is closed, and the publishes on it would be left in doubt.
@@ -258,9 +260,27 @@ public final class Replica {
     return publishing.canPublish(home, nowNanos);
   }
 
-  /** Acts on all input since the last turn, and returns the latest time for the next. */
+  /** Acts on input and timers, and returns the latest time for the next turn. */
   public long turn(long nowNanos) {
+    boolean isWhole = rhythm.isWholeTurnDue(nowNanos);
     long next = health.turn(nowNanos);
+    if (isWhole) beginWholeTurn(nowNanos);
+    consensus.advance(phase instanceof Phase.Serving, nowNanos);
+    // With one whole turn a beat, the round comes last, and takes what the relay has just stored.
+    if (rhythm.isKept() ? rounds.applyLed() : rounds.apply(nowNanos)) next = nowNanos;
+    next = Math.min(next, publishing.turn(nowNanos));
+    next = Math.min(next, consensus.turn(nowNanos));
+    long restDueNanos = isWhole ? endWholeTurn(nowNanos) : nowNanos;
+    restDueNanos = Math.min(restDueNanos, wan.flush(nowNanos));
+    return rhythm.finish(next, restDueNanos, consensus.awaitsAnswers(), nowNanos);
+  }
+
+  /** Until then, what peers send should wait in the sockets. Ask after each turn. */
+  public long readAtNanos() {
+    return rhythm.readAtNanos();
+  }
+
+  private void beginWholeTurn(long nowNanos) {
     health.forwarding().turn(nowNanos);
     wan.setSlack(health.slackNanos());
     wan.advance(nowNanos);
@@ -270,17 +290,17 @@ public final class Replica {
       health.setServing(true);
     }
     upgrade.turn(nowNanos);
-    consensus.advance(phase instanceof Phase.Serving, nowNanos);
-    boolean moreToApply = rounds.apply(nowNanos);
-    next = Math.min(next, publishing.turn(nowNanos));
-    next = Math.min(next, consensus.turn(nowNanos));
-    next = Math.min(next, rollCall.turn(nowNanos));
-    next = Math.min(next, witnesses.turn(nowNanos));
-    next = Math.min(next, relay.turn(nowNanos));
+  }
+
+  private long endWholeTurn(long nowNanos) {
+    rollCall.turn(nowNanos);
+    witnesses.turn(nowNanos);
+    long next = relay.turn(nowNanos);
+    rhythm.noteWholeTurn(next, nowNanos);
     wasOvertaken = isOvertaken(nowNanos);
     foreignLanes.turn(isStaying(), health.isAnyServing(), nowNanos);
-    next = Math.min(next, wan.flush(nowNanos));
-    return moreToApply ? nowNanos : Math.min(next, rounds.finish(nowNanos));
+    if (rhythm.isKept() && rounds.apply(nowNanos)) return nowNanos;
+    return Math.min(next, rounds.finish(nowNanos));
   }
 
   /** Why this replica takes no clients. Once it has caught up, only its own trouble ends that. */
@@ -324,10 +344,6 @@ public final class Replica {
 
   private boolean isStaying() {
     return !(phase instanceof Phase.Draining) && health.unreadiness() != Stall.HUNG_DISK;
-  }
-
-  public boolean leadsAny() {
-    return rounds.isAnyLed();
   }
 
   public boolean isSick() {

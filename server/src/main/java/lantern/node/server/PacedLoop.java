@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * than a message does, so messages wait in the kernel for company. Timers are still on time.
  */
 final class PacedLoop extends SingleThreadIoEventLoop {
-  static final long QUICKEST_PACE_NANOS = MICROSECONDS.toNanos(700);
+  private static final long PACE_NANOS = MICROSECONDS.toNanos(700);
 
   /** Sockets are read at least this often, so that no flood of tasks can hide a neighbour. */
   private static final long TASKS_MAX_MILLIS = 2;
@@ -23,7 +23,8 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   /** So many may follow each other with no nap, which is all that a lone publish needs. */
   private static final int ROUNDS_AT_ONCE = 16;
 
-  private long paceNanos = QUICKEST_PACE_NANOS;
+  private long restUntilNanos = Long.MIN_VALUE;
+  private boolean hasRead = true;
   private long spentUntilNanos = System.nanoTime();
   private volatile @Nullable Thread napping;
 
@@ -37,9 +38,13 @@ final class PacedLoop extends SingleThreadIoEventLoop {
         TASKS_MAX_MILLIS);
   }
 
-  /** Naps end at multiples of this. Call it on the loop. */
-  void setPace(long nanos) {
-    paceNanos = nanos;
+  /**
+   * Reads no socket until then, though tasks and timers still run. No rest is prolonged, so sockets
+   * are read between any two. Call it on the loop.
+   */
+  void restUntil(long nanos) {
+    restUntilNanos = hasRead ? nanos : Math.min(nanos, restUntilNanos);
+    hasRead = false;
   }
 
   /** Has a task that was just handed over run without waiting for a nap to end. */
@@ -50,9 +55,15 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   @Override
   protected int runIo() {
     long nowNanos = System.nanoTime();
+    if (nowNanos < restUntilNanos) {
+      nap(restUntilNanos - nowNanos);
+      nowNanos = System.nanoTime();
+      if (nowNanos < restUntilNanos && !isShuttingDown()) return 0;
+    }
+    hasRead = true;
     spentUntilNanos =
-        Math.clamp(spentUntilNanos, nowNanos - ROUNDS_AT_ONCE * paceNanos, nowNanos) + paceNanos;
-    if (spentUntilNanos > nowNanos) nap(Metronome.next(paceNanos, nowNanos) - nowNanos);
+        Math.clamp(spentUntilNanos, nowNanos - ROUNDS_AT_ONCE * PACE_NANOS, nowNanos) + PACE_NANOS;
+    if (spentUntilNanos > nowNanos) nap(Metronome.next(PACE_NANOS, nowNanos) - nowNanos);
     return super.runIo();
   }
 

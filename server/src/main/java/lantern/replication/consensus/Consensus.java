@@ -319,6 +319,20 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     return false;
   }
 
+  /** Whether a commit or an election here waits for what neighbours say. */
+  public boolean awaitsAnswers() {
+    for (var group : groups) {
+      boolean awaits =
+          switch (group.role()) {
+            case Follower follower -> follower.wantsCatchUp();
+            case Candidate _ -> true;
+            case Leader leader -> !leader.isCommitted();
+          };
+      if (awaits) return true;
+    }
+    return false;
+  }
+
   public boolean leadsAny() {
     return groups.stream().anyMatch(group -> group.asLeader().isPresent());
   }

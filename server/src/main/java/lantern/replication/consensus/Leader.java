@@ -342,7 +342,7 @@ final class Leader implements Role, Appender {
     return log.last().chain() == written.chain();
   }
 
-  private boolean isCommitted() {
+  boolean isCommitted() {
     return log.committedThrough() == written.position();
   }
 

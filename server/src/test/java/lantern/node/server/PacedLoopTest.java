@@ -21,7 +21,7 @@ class PacedLoopTest {
 
   @BeforeEach
   void slowDown() {
-    core.execute(_ -> core.loop().setPace(DAYS.toNanos(1)));
+    core.execute(nowNanos -> core.loop().restUntil(nowNanos + DAYS.toNanos(1)));
   }
 
   @Test

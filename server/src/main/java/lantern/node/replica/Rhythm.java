@@ -1,0 +1,81 @@
+package lantern.node.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import lantern.base.peer.Metronome;
+
+/**
+ * When a replica reads its sockets, and which of its turns are whole. A turn costs about the same
+ * whatever it finds, and among many neighbours some packet has always just come. So there the core
+ * reads and runs everything once a beat. Its other turns only carry commits forward. See
+ * journal/one-turn-a-beat.md.
+ */
+final class Rhythm {
+  /** How often it reads while it awaits answers, or moves a backlog. */
+  private static final long HURRIED_NANOS = MILLISECONDS.toNanos(2);
+
+  /** Within one beat. Many more could overflow a socket's default buffer. */
+  private static final int MANY_DATAGRAM_BYTES = 48 << 10;
+
+  /** For so long after that, more are expected. */
+  private static final long FLOOD_NANOS = MILLISECONDS.toNanos(30);
+
+  private final Metronome beat;
+  private final boolean isKept;
+  private long datagramBytes;
+  private long floodUntilNanos = Long.MIN_VALUE;
+  private long wholeAtNanos = Long.MIN_VALUE;
+  private long readAtNanos = Long.MIN_VALUE;
+
+  /**
+   * @param isKept if not, every turn is whole, and input is read as it comes
+   */
+  Rhythm(Metronome beat, boolean isKept) {
+    this.beat = beat;
+    this.isKept = isKept;
+  }
+
+  boolean isKept() {
+    return isKept;
+  }
+
+  boolean isWholeTurnDue(long nowNanos) {
+    return nowNanos >= wholeAtNanos;
+  }
+
+  /** Until then, what peers send waits in the sockets. */
+  long readAtNanos() {
+    return readAtNanos;
+  }
+
+  void noteDatagram(int bytes, long nowNanos) {
+    datagramBytes += bytes;
+    if (datagramBytes > MANY_DATAGRAM_BYTES) floodUntilNanos = nowNanos + FLOOD_NANOS;
+  }
+
+  /**
+   * @param relayDueNanos if that is soon, the relay is pacing a link, which may drop larger bursts
+   */
+  void noteWholeTurn(long relayDueNanos, long nowNanos) {
+    if (!isKept) return;
+    if (beat.isDue(nowNanos)) datagramBytes = 0;
+    beat.spend(nowNanos);
+    boolean isHurried = relayDueNanos < nowNanos + HURRIED_NANOS || nowNanos < floodUntilNanos;
+    wholeAtNanos = isHurried ? Metronome.next(HURRIED_NANOS, nowNanos) : beat.dueAtNanos();
+  }
+
+  /**
+   * Ends a turn, and returns the latest time for the next.
+   *
+   * @param commitsDueNanos when a commit next needs a turn
+   * @param restDueNanos when anything else does. That waits for a whole turn
+   * @param awaitsAnswers a commit or an election here waits for what neighbours say
+   */
+  long finish(long commitsDueNanos, long restDueNanos, boolean awaitsAnswers, long nowNanos) {
+    if (!isKept) return Math.min(commitsDueNanos, restDueNanos);
+    readAtNanos = Math.min(wholeAtNanos, commitsDueNanos);
+    if (awaitsAnswers) readAtNanos = Math.min(readAtNanos, Metronome.next(HURRIED_NANOS, nowNanos));
+    long restAtNanos = restDueNanos <= wholeAtNanos ? wholeAtNanos : beat.after(restDueNanos - 1);
+    return Math.min(commitsDueNanos, restAtNanos);
+  }
+}
