@@ -10,6 +10,7 @@ public final class Channel {
   private final int tag;
   private final Map<ReplicaId, Link> links = new HashMap<>();
   private @Nullable Endpoint endpoint;
+  private long connections;
 
   Channel(int tag) {
     this.tag = tag;
@@ -31,7 +32,13 @@ public final class Channel {
     if (link != null) link.send(message, nowNanos);
   }
 
+  /** How many links it has had. While that stays the same, no neighbour needs greeting. */
+  public long connections() {
+    return connections;
+  }
+
   void connected(Link link) {
+    connections++;
     links.put(link.peer(), link.tagged(tag));
   }
 

@@ -118,6 +118,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       }
       host.formation.tick(nowNanos);
       for (var group : groups) {
+        group.stir();
         group.rivals.tick(nowNanos);
         long applied = group.lane.index().appliedThrough();
         host.retention.heard(home, group.lane.id().number(), applied, homeRoom, nowNanos);

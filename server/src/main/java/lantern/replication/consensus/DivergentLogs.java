@@ -49,6 +49,7 @@ final class DivergentLogs {
   private long rivalTerm = NO_TERM;
 
   private boolean isStray;
+  private long toldConnections;
   private long reviewAtNanos;
 
   /** Set at the first tick, since neighbours cannot call a process that is still starting. */
@@ -70,7 +71,7 @@ final class DivergentLogs {
     if (now.equals(version)) return;
     version = now;
     if (committed.position() == 0) rivalTerm = NO_TERM;
-    toldOn.clear();
+    retell();
     heard.keySet().forEach(this::judge);
   }
 
@@ -94,6 +95,8 @@ final class DivergentLogs {
         group.send(rival, new Dispute(group.lane.committed().logId()), nowNanos);
       }
     }
+    if (toldConnections == host.mesh.connections()) return;
+    toldConnections = host.mesh.connections();
     for (var id : host.neighbours) introduce(id, nowNanos);
   }
 
@@ -106,6 +109,7 @@ final class DivergentLogs {
   /** Has each neighbour told this replica's history again. */
   void retell() {
     toldOn.clear();
+    toldConnections = 0;
   }
 
   /** Every lane hears the same, but at different moments, so only the first forgets anything. */

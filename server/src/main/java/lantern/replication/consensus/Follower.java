@@ -60,6 +60,7 @@ final class Follower implements Role {
 
   private boolean mustCatchUp;
   private boolean unanswered;
+  private boolean hasAckedAll;
   private @Nullable Ack acked;
   private long ackedAtNanos;
 
@@ -98,6 +99,11 @@ final class Follower implements Role {
 
   boolean isInStep() {
     return leader != null && inStep;
+  }
+
+  /** Only a message or a tick can give it work. */
+  boolean isAtRest() {
+    return hasAckedAll && leader != null && !leader.isClosed();
   }
 
   /** Whether a later append has overtaken this one, by another way. */
@@ -266,6 +272,7 @@ final class Follower implements Role {
     if (leader == null) return;
     staggerNanos = -1;
     long synced = log.isHardStateSynced() ? Math.min(matchedThrough, log.syncedThrough()) : 0;
+    hasAckedAll = inStep && unsentVote == null && synced == matchedThrough;
     boolean news = acked == null || acked.inStep() != inStep || acked.syncedThrough() != synced;
     boolean isAppendQueued =
         leader.silenceNanos(nowNanos) < ACK_EVERY_NANOS

@@ -52,6 +52,7 @@ final class Group {
 
   private long elections;
   private boolean hasMetAll;
+  private boolean isStirred = true;
   private long forwardsUntilNanos = Long.MIN_VALUE;
 
   Group(GroupContext host, Lane lane, long nowNanos) {
@@ -68,6 +69,7 @@ final class Group {
   }
 
   void receive(Link link, RaftMessage message, long nowNanos) {
+    stir();
     refresh(nowNanos);
     switch (message) {
       case History history -> rivals.hear(link, history);
@@ -180,7 +182,17 @@ final class Group {
     return role instanceof Leader || nowNanos < forwardsUntilNanos;
   }
 
+  /** Gives it the next turn. A follower that owes its leader nothing takes no other. */
+  void stir() {
+    isStirred = true;
+  }
+
+  private boolean isAtRest() {
+    return !isStirred && role instanceof Follower follower && follower.isAtRest();
+  }
+
   void advance(long nowNanos) {
+    if (isAtRest()) return;
     refresh(nowNanos);
     commitLatency.watch(nowNanos);
     if (rivals.isStray()) resign(nowNanos);
@@ -195,6 +207,8 @@ final class Group {
   }
 
   void speak(long nowNanos) {
+    if (isAtRest()) return;
+    isStirred = false;
     refresh(nowNanos);
     role.speak(nowNanos);
   }

@@ -17,6 +17,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
 import lantern.base.log.Room;
+import lantern.base.peer.Metronome;
 import lantern.base.seal.SealKey;
 import lantern.base.seal.SealedEntry;
 import lantern.base.topic.Epoch;
@@ -57,6 +58,7 @@ final class Leader implements Role, Appender {
   private long reviewAtNanos;
   private Room room = Room.PLENTY;
   private boolean isSpare;
+  private boolean isConfigurationDue;
   private boolean batchWaits;
 
   private Leader(Group group, long nowNanos) {
@@ -146,9 +148,7 @@ final class Leader implements Role, Appender {
       var epoch = host.drawEpoch();
       reconfigure(group.configuration().branching(written, group.term(), epoch), epoch, nowNanos);
     } else {
-      membership
-          .nextConfiguration(nowNanos)
-          .or(() -> withNewAbsences(nowNanos))
+      reviewedConfiguration(nowNanos)
           .or(this::withSealKey)
           .or(this::withNewLevel)
           .ifPresent(configuration -> reconfigure(configuration, written.epoch(), nowNanos));
@@ -171,6 +171,13 @@ final class Leader implements Role, Appender {
       streams.computeIfAbsent(id, _ -> new FollowerStream(group, id, nowNanos));
     }
     fanout = new Fanout(group, streams.values());
+  }
+
+  /** It looks at every voter and region, so only once for each review. */
+  private Optional<Configuration> reviewedConfiguration(long nowNanos) {
+    if (!isConfigurationDue) return Optional.empty();
+    isConfigurationDue = false;
+    return membership.nextConfiguration(nowNanos).or(() -> withNewAbsences(nowNanos));
   }
 
   private Optional<Configuration> withNewAbsences(long nowNanos) {
@@ -240,7 +247,8 @@ final class Leader implements Role, Appender {
   }
 
   private void review(long nowNanos) {
-    reviewAtNanos = nowNanos + REVIEW_NANOS;
+    reviewAtNanos = Metronome.next(REVIEW_NANOS, nowNanos);
+    isConfigurationDue = true;
     var configuration = group.configuration();
     // After a recovery the others may have much to copy, and each election would interrupt that.
     boolean isNew = asOfNanos.isEmpty();

@@ -68,6 +68,7 @@ final class RollCall implements Endpoint {
   @Override
   public long turn(long nowNanos) {
     boolean leads = group.role() instanceof Leader;
+    if (!leads && absentees.isEmpty()) return Long.MAX_VALUE;
     for (var id : host.neighbours) {
       if (leads && !host.health.isHeard(id, nowNanos)) {
         tick(id, absentees.computeIfAbsent(id, _ -> new Absentee(nowNanos)), nowNanos);

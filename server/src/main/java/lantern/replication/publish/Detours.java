@@ -53,6 +53,7 @@ final class Detours {
 
   private final Map<LaneId, Long> hadWayAtNanos = new HashMap<>();
   private final long startedAtNanos;
+  private long toldConnections;
   private Ways told = new Ways(List.of(), false);
 
   Detours(ReplicaId self, Topology topology, Health health, long nowNanos) {
@@ -93,7 +94,9 @@ final class Detours {
     own.forEach(way -> hadWayAtNanos.put(way.lane(), nowNanos));
     var offered = new Ways(leaving ? List.of() : own, health.isSick());
     boolean isNews = !offered.equals(told);
+    if (!isNews && toldConnections == health.publishes().connections()) return;
     told = offered;
+    toldConnections = health.publishes().connections();
     for (var neighbour : neighbours) {
       var link = health.publishes().link(neighbour.id);
       if (link == null || (!isNews && link.equals(neighbour.toldOn))) continue;

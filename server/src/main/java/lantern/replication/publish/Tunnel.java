@@ -34,6 +34,7 @@ final class Tunnel implements Pipe {
   private TrafficClass sending = TrafficClass.LIGHT;
   private List<PublishRoute> routes;
   private long heardAtNanos;
+  private boolean mayHaveWork;
   private boolean closed;
 
   Tunnel(long id, PublishRoute route, Carrier carrier, long nowNanos) {
@@ -79,19 +80,23 @@ final class Tunnel implements Pipe {
 
   /** Call it every few tens of milliseconds. */
   void tick(long nowNanos) {
+    mayHaveWork = true;
     streams.values().forEach(stream -> stream.tick(routes, nowNanos));
   }
 
   /** Sends what the links have room for, and returns when to call again. */
   long pump(long nowNanos) {
+    if (!mayHaveWork) return Long.MAX_VALUE;
     long againNanos = stream(TrafficClass.LIGHT).pump(routes, nowNanos);
-    return againNanos < Long.MAX_VALUE
-        ? againNanos
-        : stream(TrafficClass.HEAVY).pump(routes, nowNanos);
+    if (againNanos == Long.MAX_VALUE)
+      againNanos = stream(TrafficClass.HEAVY).pump(routes, nowNanos);
+    mayHaveWork = againNanos < Long.MAX_VALUE;
+    return againNanos;
   }
 
   void receive(Packet.Body body, Endpoint endpoint, long nowNanos) {
     heardAtNanos = nowNanos;
+    mayHaveWork = true;
     try {
       switch (body) {
         case Packet.Close _ -> close();
@@ -119,6 +124,7 @@ final class Tunnel implements Pipe {
 
   @Override
   public void send(byte[] head, byte[] body) {
+    mayHaveWork = true;
     if (!closed) stream(sending).send(head, body);
   }
 
