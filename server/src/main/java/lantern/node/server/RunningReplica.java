@@ -70,9 +70,6 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   private final Replica replica;
   private final PublishInbox publishes;
 
-  /** A commit passes through its leader several times, but through a follower only once. */
-  private final long followersPaceNanos;
-
   private volatile Map<Region, Standing> standings = Map.of();
   private volatile boolean ready;
   private volatile boolean sick;
@@ -118,7 +115,6 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             System::currentTimeMillis,
             System.nanoTime());
     var beat = Metronome.of(topology, topology.regionOf(self));
-    this.followersPaceNanos = others.isPresent() ? beat.halfNanos() : PacedLoop.QUICKEST_PACE_NANOS;
     this.publishes = new PublishInbox(replica::publish, beat, core::wake);
   }
 
@@ -168,7 +164,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     disk.flush();
     network.flush();
     indexes.flush();
-    core.loop().setPace(replica.leadsAny() ? PacedLoop.QUICKEST_PACE_NANOS : followersPaceNanos);
+    core.loop().restUntil(replica.readAtNanos());
     if (nowNanos >= showAtNanos) show(nowNanos);
     return nextNanos;
   }
