@@ -118,6 +118,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       }
       host.formation.tick(nowNanos);
       for (var group : groups) {
+        group.stir();
         group.rivals.tick(nowNanos);
         long applied = group.lane.index().appliedThrough();
         host.retention.heard(home, group.lane.id().number(), applied, homeRoom, nowNanos);
@@ -316,6 +317,20 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
 
   private boolean hasStuckLane() {
     for (var group : groups) if (group.lane.isStuck()) return true;
+    return false;
+  }
+
+  /** Whether a commit or an election here waits for what neighbours say. */
+  public boolean awaitsAnswers() {
+    for (var group : groups) {
+      boolean awaits =
+          switch (group.role()) {
+            case Follower follower -> follower.wantsCatchUp();
+            case Candidate _ -> true;
+            case Leader leader -> !leader.isCommitted();
+          };
+      if (awaits) return true;
+    }
     return false;
   }
 
