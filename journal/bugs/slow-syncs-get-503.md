@@ -25,3 +25,5 @@ That cause has not shown on real processes. A home of one with fsyncs of 1.2 or 
 **Wrong guesses.** That nothing tells slow disks from hung ones within 2 s: each fsync that ends does. That the changes of leader came from fsyncs which `DiskWatch` does not see, such as a trim's: counting them changed nothing.
 
 **Test.** `ModestHomeTest#aHomeIsNotTakenForLostBetweenSlowCommits` and `#aHomeWithSuchDisksIsStillRefusedPromptlyOnceItIsLost`. `#norWhereItsLeadersAreAsSlow` and `#publishesAreStoredThoughEachSyncTakesMostOfASecond` are marked as the known bug.
+
+**A second cause, fixed.** A disk now counts as hung only after three times its last fsync, if that is over 1.5 s. With one replica dead and two slow, 503s fell from 247 of 400 to 21, and two more seeds gave 14 and 4. The rest were not traced.

@@ -20,8 +20,7 @@ import lantern.sim.Settings;
 import lantern.sim.SlowHost;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /** Each lane and each door has the load that it has in a full region of 40. */
 class HiccupTest {
@@ -34,9 +33,22 @@ class HiccupTest {
   private Duration wait = USUAL_WAIT;
   private int failed;
 
-  @ParameterizedTest
-  @CsvSource({"4, 150, 2000", "4, 500, 1500", "0, 300, 1500"})
-  void hostsThatAreAllSlowForAMomentRefuseNothing(int afterSeconds, int waitMillis, int forMillis) {
+  @Test
+  void hostsThatAreAllSlowForTwoSecondsRefuseNothing() {
+    assertAllAreStored(4, 150, 2000);
+  }
+
+  @Test
+  void norDoHostsThatNearlyStop() {
+    assertAllAreStored(4, 500, 1500);
+  }
+
+  @Test
+  void norDoHostsThatAreSlowUnderTheirFirstLoad() {
+    assertAllAreStored(0, 300, 1500);
+  }
+
+  private void assertAllAreStored(int afterSeconds, int waitMillis, int forMillis) {
     world.runFor(ofSeconds(5));
     for (int i = 0; i < DOORS; i++) doors.add(doorOf(world.machines.get(i % 5)));
     turnDoors();

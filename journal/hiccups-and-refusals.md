@@ -1,0 +1,54 @@
+# Hiccups and refusals
+
+## The problem
+
+[A region of 40 on real hosts](one-region-runs.md) refused 215,000 publishes of a load that it could carry. No log names the limit behind a refusal, so the cause was inferred:
+
+- Every refusal was in the region of 40, and all its doors refused alike.
+- They came in bursts of a few seconds, while the acknowledgements' p99 was 0.6 to 2 s. Most bursts came as some host fell sick.
+- The smallest burst refused single events of arrays, after 434 ms at the median. That fits a leader's queue limit. Larger bursts had a median near 100 ms, which fits an overloaded door.
+
+`HiccupTest` gives each lane and door that region's load, and slows every host for a while. It showed the same order. A lane commits 1 MiB at a time, so its queue stands once a commit takes over 420 ms. The leader refused after 500 ms of that, and its first refusal tipped each door into a probe.
+
+## What each change gains
+
+Refusals in the simulator, on one seed, at 2,400 publishes a second:
+
+| Every thread waits up to | Before | A leader's queue may first stand for 2.5 s | Also, a cold door passes its first 1 MiB |
+|---|---|---|---|
+| 150 ms, for 2 s | 414 | 0 | 0 |
+| 300 ms, for 2 s | 1,195 | 0 | 0 |
+| 500 ms, for 1.5 s | 349 | 0 | 0 |
+| 300 ms, for the load's first 1.5 s | 3,460 | 626 | 0 |
+| 150 ms, for its first 2 s | 3,604 | 1,532 | 1,084 |
+| 150 ms, for 6 s | 6,036 | 5,383 | 5,500 |
+
+In the last row the lanes really store less than they are offered.
+
+**The price** is paid by a new home that stores under 1 MB/s and is flooded at once (`SuddenFloodTest`). Of eight seeds, seven had a late refusal before, at 1.4 to 2.8 s. Six have now, at 2.9 to 4.5 s. That was measured before the cold rule was narrowed to doors whose first answers are slow.
+
+## What failed
+
+| Option | Result |
+|---|---|
+| A floor of 2.5 MiB, or of 1 MiB, for a door's first 2.5 s | The same gain, but that flood was refused after 3.5 to 4.9 s in every run |
+| The first 1 MiB for every door | Ten flooded doors drifted to answers of 1.3 s |
+| A probe's window follows the present answer time | No clear gain in five long scenes: 27,200 refusals against 26,800 |
+| First attempts wait as when calm, while only retries exceed the rate | 4 of 24 hard `overload` seeds were well too late, against 5 |
+| The same, with more room for retries and probes | 3 of 24, which is too little for more state |
+
+Those hard seeds have five replicas, one project and arrays of 64 KiB. A trace showed doors that probe for seconds with room for two requests, while another door's raised base lets it fill the home with retries. Nothing there points to uneven leaders.
+
+## Shedding
+
+I meant to ration shedding, since one replica had sent 11,000 viewers away in 3 s. Its samples showed that other tenants were taking 1.1 to 2.1 of its host's cores. The two other replicas that shed unasked were losing 0.4 to 1.7. So they were right, and nothing was rationed.
+
+The three hosts that were starved on purpose shed too late. Their viewers had to lag twice the usual 650 ms, plus 150, though that usual lag is mostly distance. A starved host's viewers may now lag only 300 ms more than is usual. Its proof also starts before it is found sick.
+
+## The 7 s after 13 deaths
+
+The generator redialled about 7,800 publishers' connections, and gave each a request before its TLS handshake had ended. The counts fit handshakes that waited behind the returning viewers until the generator's timeout of 6 s: 12,600 events were retried then, and few of them were duplicates.
+
+## Kept values
+
+A project's share of the room for kept values counted only what the present leader had lately seen it add. After a restart, a project that had filled its share stored 191 of 200 more values. Each kept value now carries 16 bits of its project's digest, so every replica knows what each project holds. A longer memory in the leader was not built, since each election would still have erased it.
