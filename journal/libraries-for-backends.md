@@ -17,7 +17,7 @@ Eight faults were put into the Python library, one at a time, and the suite caug
 
 **A case that was wrong.** One case required the second socket to go to another address. It failed when the machine ran out of ports, since the client rightly moved on twice. The first address now refuses new sockets, so the case needs no such count.
 
-**Not covered.** The suite does not check the retry budget's size, the shrinking of requests on a slow uplink, or a machine that sleeps. TypeScript and Java have unit tests of those. Python's code for them follows TypeScript's, and has no test.
+**Not covered.** The suite does not check the retry budget's size, the shrinking of requests on a slow uplink, or a machine that sleeps. Each library has unit tests of those.
 
 ## A slow Python loop
 

@@ -320,3 +320,10 @@ test('an outage moves nobody to event streams, even if HTTP is back first', asyn
   );
   equal(sockets.filter(({ closed }) => closed).length, 1, 'the check has closed its socket');
 });
+
+test('falls back within 45 s behind a proxy that ignores sockets', async (t) => {
+  const { lantern, pass, fetch } = scene(t);
+  fetch.mock.mockImplementation(async () => Response.json({ homes: ['lisbon'] }));
+  await pass(45_000);
+  equal(lantern.state, 'connected');
+});
