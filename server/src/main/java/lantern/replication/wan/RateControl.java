@@ -42,6 +42,7 @@ final class RateControl {
   private static final double MAX_STEP = 1;
 
   private final StrayLoss strayLoss;
+  private final Overshoot overshoot = new Overshoot();
   private long rate = START_RATE;
   private double delivered;
   private double step = MAX_STEP;
@@ -147,6 +148,8 @@ final class RateControl {
     boolean inUse = window.bytes() > 0 && (window.paced() || window.demand() > 0);
     full = inUse && (overloaded || (window.paced() && (queued || losing)));
     long before = rate;
+    if (!limited) overshoot.note(window, full, roundNanos, nowNanos);
+    delivered = overshoot.fairShare(nowNanos).orElse(delivered);
     if (full) {
       steer(window, losing, isLive, roundNanos);
       if (losing || !isSteering) backedOffAtNanos = nowNanos;

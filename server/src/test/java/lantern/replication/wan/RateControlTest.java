@@ -27,6 +27,19 @@ class RateControlTest {
     assertTrue(rateAfterTwoSeconds(true, 1) < DEMAND / 3);
   }
 
+  @Test
+  void aFlowThatLosesMostOfItsFirstOvershootKeepsTheShareThatItHadBefore() {
+    var rates = new RateControl(new StrayLoss(), 0);
+    var clean =
+        new Window(Gauge.WINDOW_NANOS, 4 * DEMAND / 10, 90, 0, 0, 0, true, false, DEMAND, 0);
+    for (int i = 1; i <= 11; i++) {
+      var window = i <= 6 ? clean : window(DEMAND / 3, 20, true);
+      rates.review(window, ROUND_NANOS, true, i * Gauge.WINDOW_NANOS);
+    }
+    long rate = rates.grant(new Gauge(0, 0), 0).rate();
+    assertTrue(rate > 3 * DEMAND && rate < 4 * DEMAND, rate + " bytes a second");
+  }
+
   private static long rateAfterTwoSeconds(boolean doFeedsFit, int lostEachWindow) {
     var rates = new RateControl(new StrayLoss(), 0);
     rates.review(window(DEMAND / 3, 20, false), ROUND_NANOS, doFeedsFit, 0);
