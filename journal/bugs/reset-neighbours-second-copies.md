@@ -1,4 +1,4 @@
-# A puller whose connections are reset is taken for dead (open)
+# A puller whose connections are reset is taken for dead
 
 No subscriber gets an event twice.
 
@@ -8,6 +8,8 @@ No subscriber gets an event twice.
 
 **Cause.** A closed connection is how a killed process is noticed at once. The standby takes the lane, and the puller is not among those that it waits for. It may be read as a replica that is cut off, which promise 4 excuses, but the judge asks for 300 ms of that.
 
-**Not tried.** The standby could dial the puller before it takes over. A refusal would show a death within a round trip.
+**Fix.** A keeper dials a puller whose connection has closed (`HangUps`), and pulls only once that is refused or has gone unanswered for 50 ms. One that answers gets 2 s to connect again. A fixed wait of 300 ms would have been simpler, but every death would have paid it.
 
-**Test.** `LateNeighbourTest#norDoThoseWhoseConnectionsAreReset`, marked.
+**Cost.** A killed puller's lane waits one more round trip inside the region.
+
+**Test.** `LateNeighbourTest#norDoThoseWhoseConnectionsAreReset`.

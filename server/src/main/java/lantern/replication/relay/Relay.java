@@ -103,7 +103,7 @@ public final class Relay implements Endpoint, Wan.Listener {
             home,
             network,
             random,
-            new Neighbourhood(self, topology, home, health, room, nowNanos),
+            new Neighbourhood(self, topology, home, health, network, room, nowNanos),
             wan,
             new Routing(self, topology, wan, health.routing(), nowNanos),
             new LinkScheduler(),
@@ -354,6 +354,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     if (nowNanos - tickAtNanos > PAUSE_NANOS) {
       neighbourhood.wake(nowNanos - tickAtNanos, nowNanos);
     }
+    context.pace().noteLateness(Math.min(PAUSE_NANOS, nowNanos - tickAtNanos));
     tickAtNanos = nowNanos + RelayTiming.TICK_NANOS;
     neighbourhood.tick(nowNanos);
     roundTrips.tick(neighbourhood.heard(), nowNanos);

@@ -75,6 +75,17 @@ class BusyHostsTest {
     assertLiveWithin(far.stream().filter(it -> !it.equals(slow)).toList(), 5000);
   }
 
+  /** The hosts idle during the cut, so the round trip that they learn then is too short. */
+  @Test
+  void norDoHostsThatLiveWorkAloneKeepsBusy() {
+    start(6, FEED);
+    var heal = feeds.cut(0, 1);
+    feeds.run(20);
+    heal.run();
+    far.forEach(it -> SlowHost.begin(it, Duration.ofMillis(25)));
+    assertLiveWithin(far, 9000);
+  }
+
   @Test
   void aReplicaStoresNoFasterThanItApplies() {
     start(2, 4 * FEED);

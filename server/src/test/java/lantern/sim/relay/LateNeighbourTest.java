@@ -5,7 +5,6 @@ import static lantern.sim.Feeds.VIRGINIA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.SplittableRandom;
-import lantern.KnownBug;
 import lantern.base.log.Room;
 import lantern.sim.Feeds;
 import lantern.sim.Settings;
@@ -26,9 +25,8 @@ class LateNeighbourTest {
     for (long seed : new long[] {1, 3}) assertEquals(0, secondCopies(600, seed));
   }
 
-  /** To the others it looks dead until it has dialled again, so one takes its lane at once. */
+  /** To the others it looks dead, until they have dialled it. */
   @Test
-  @KnownBug("reset-neighbours-second-copies")
   void norDoThoseWhoseConnectionsAreReset() {
     var feeds = new Feeds(Settings.of(1, 3).withLanes(1)).load(40_000);
     try (var world = feeds.world) {

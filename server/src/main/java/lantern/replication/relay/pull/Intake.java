@@ -182,6 +182,7 @@ public final class Intake {
       return Obstacle.OUTRANKED;
     }
     if (!isInCharge || !takeover.isSure()) return Obstacle.RIVAL;
+    if (!isPulling() && neighbourhood.mayStillBePulled(localLane.id())) return Obstacle.RIVAL;
     if (ahead != null) return Obstacle.NEIGHBOUR_AHEAD;
     if (!isPulling() && handoff.isAwaited(nowNanos)) return Obstacle.NEIGHBOUR_HOLDS_PIECES;
     if (localLane.position() == 0 && mayColumnReturn(nowNanos)) return Obstacle.COLUMN_MAY_RETURN;

@@ -29,8 +29,17 @@ public final class BacklogPace {
 
   private static final double MIN_RATE = 16e3;
 
-  /** The target is this much more than twice the round trip that backlogs have no part in. */
-  private static final long MARGIN_NANOS = MILLISECONDS.toNanos(15);
+  /**
+   * The target is a margin more than twice the round trip that backlogs have no part in. A wait for
+   * a processor, unlike a network's queue, does not end when one backlog stops. So a host that
+   * stalls has a wider margin, and the more so the slower its backlogs go.
+   */
+  private static final double MAX_MARGIN_NANOS = 80e6;
+
+  private static final double MIN_MARGIN_NANOS = 15e6;
+
+  /** A call waits for a processor to be sent, to be answered, and for its answer to be read. */
+  private static final int WAITS_PER_TRIP = 3;
 
   /** With no delay the rate doubles in this time. It falls up to twice as fast. */
   private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(500);
@@ -41,6 +50,8 @@ public final class BacklogPace {
   private final RecentRate paid = new RecentRate(DOUBLING_NANOS / 2);
   private double rate = MAX_RATE;
   private double calmNanos;
+  private double marginNanos = MIN_MARGIN_NANOS;
+  private double lateNanos;
   private long lastTripNanos;
   private long inUseUntilNanos = Long.MIN_VALUE;
   private long spentUntilNanos;
@@ -55,6 +66,12 @@ public final class BacklogPace {
   /** At most how much of a lane that grows at this rate would now pass in so long. */
   public long passesWithin(long nanos, long laneRate) {
     return (long) ((FREE_SPEED * (double) laneRate + rate) * (double) nanos / 1e9);
+  }
+
+  /** Call it every tick, with how late that came. It remembers the worst of the last seconds. */
+  public void noteLateness(long nanos) {
+    lateNanos =
+        Math.max((double) nanos, lateNanos * (1 - RelayTiming.TICK_NANOS / CALM_MEMORY_NANOS));
   }
 
   /** Whether some stream has lately gone faster than is free. */
@@ -75,6 +92,7 @@ public final class BacklogPace {
     lastTripNanos = tripNanos;
     steeredAtNanos = nowNanos;
 
+    fitMargin(elapsedNanos, nowNanos);
     double delayNanos = Math.min(standingNanos, 3 * targetNanos());
     double room = 1 - delayNanos / targetNanos();
     double trifle = Math.clamp(free.perSecond(nowNanos) / 8, MIN_RATE, MAX_RATE);
@@ -93,6 +111,16 @@ public final class BacklogPace {
     rate = isInUse(nowNanos) ? Math.clamp(next, trifle, MAX_RATE) : MAX_RATE;
   }
 
+  /** It starts at the least, since a backlog's first rate is only a guess. */
+  private void fitMargin(double elapsedNanos, long nowNanos) {
+    double all = Math.max(1, free.perSecond(nowNanos) + paid.perSecond(nowNanos));
+    double mostNanos = Math.min(MAX_MARGIN_NANOS, MIN_MARGIN_NANOS + WAITS_PER_TRIP * lateNanos);
+    double dueNanos = Math.min(1, 2 * free.perSecond(nowNanos) / all) * mostNanos;
+    double grownNanos = marginNanos + MIN_MARGIN_NANOS * elapsedNanos / DOUBLING_NANOS;
+    marginNanos =
+        Math.max(MIN_MARGIN_NANOS, isInUse(nowNanos) ? Math.min(dueNanos, grownNanos) : 0);
+  }
+
   /** When a rate that is taken until some time will have carried these bytes too. */
   private static long later(long untilNanos, long bytes, double rate, long nowNanos) {
     long fromNanos = Math.max(untilNanos, nowNanos - RelayTiming.FAST_NANOS);
@@ -100,7 +128,7 @@ public final class BacklogPace {
   }
 
   private double targetNanos() {
-    return 2 * calmNanos + MARGIN_NANOS;
+    return 2 * calmNanos + marginNanos;
   }
 
   /** One stream's way through. Each waits for what it has spent, so streams take turns. */

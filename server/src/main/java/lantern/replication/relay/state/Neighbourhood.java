@@ -16,6 +16,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.log.RegionRoom;
 import lantern.base.log.Room;
 import lantern.base.peer.Link;
+import lantern.base.peer.Network;
 import lantern.replication.health.Health;
 import lantern.replication.relay.message.LaneStatus;
 import lantern.replication.relay.message.LaneStatus.Claim;
@@ -40,6 +41,7 @@ public final class Neighbourhood {
   private final Map<ReplicaId, Neighbour> heard = new LinkedHashMap<>();
   private final Region region;
   private final StatusSender statuses;
+  private final HangUps hangUps;
   private final StatusReceipts rollCall = new StatusReceipts();
 
   /** When each neighbour was last heard, or else when this process started. */
@@ -62,6 +64,7 @@ public final class Neighbourhood {
       Topology topology,
       HomeLanes home,
       Health health,
+      Network network,
       Supplier<Room> room,
       long nowNanos) {
     this.self = self;
@@ -69,6 +72,7 @@ public final class Neighbourhood {
     this.home = home;
     this.health = health;
     this.room = room;
+    this.hangUps = new HangUps(network);
     this.side = new Side(ids.isEmpty(), 1, self);
     this.awakeSinceNanos = nowNanos;
     this.region = topology.regionOf(self);
@@ -135,7 +139,12 @@ public final class Neighbourhood {
 
   /** Someone's health has changed since the last {@link #tick}. */
   public boolean hasNews() {
-    return health.version() != tickedVersion;
+    return health.version() != tickedVersion || hangUps.hasNews();
+  }
+
+  /** Whether the lane's puller has hung up, and may yet prove to be running. */
+  public boolean mayStillBePulled(LaneId lane) {
+    return hangUps.mayStillPull(lane);
   }
 
   public void receive(Link link, Status status, long nowNanos) {
@@ -144,6 +153,7 @@ public final class Neighbourhood {
     lostAtNanos.remove(link.peer());
     var neighbour = new Neighbour(link, status, laneIds);
     if (heard.put(link.peer(), neighbour) == null) announce(nowNanos);
+    hangUps.heard(neighbour);
     attendTo(neighbour, nowNanos);
   }
 
@@ -169,7 +179,11 @@ public final class Neighbourhood {
       each.remove();
       // After a pause of its own, a closed link says nothing of the neighbour.
       if (settled) lostAtNanos.put(neighbour.id(), nowNanos);
+      boolean hasHungUp = neighbour.link().isClosed();
+      if (hasHungUp && statuses.lanes().stream().anyMatch(own -> pullsIn(neighbour, own.lane())))
+        hangUps.add(neighbour, nowNanos);
     }
+    hangUps.tick(nowNanos);
     var least = self;
     for (var id : heard.keySet()) if (id.compareTo(least) < 0) least = id;
     boolean isMajority = home.areMostVoters(id -> id.equals(self) || heard.containsKey(id));
@@ -177,6 +191,12 @@ public final class Neighbourhood {
     settled |=
         (heard.size() == ids.size() && nowNanos >= caughtUpAtNanos)
             || awakeNanos > (side.isMajority() ? WAIT_FOR_ALL_NANOS : WAIT_FOR_MAJORITY_NANOS);
+  }
+
+  private boolean pullsIn(Neighbour neighbour, LaneId lane) {
+    return !lane.home().equals(region)
+        && neighbour.in(lane) instanceof Peer peer
+        && peer.isPuller();
   }
 
   /** Brings the next status forward. */
