@@ -29,6 +29,7 @@ final class HomeStanding {
   private boolean isRecovering;
   private long overLimitAtNanos;
   private long worstLagMillis;
+  private boolean wasCutOff;
   private boolean isCatchingUp;
 
   HomeStanding(Region region, Standing standing) {
@@ -50,7 +51,10 @@ final class HomeStanding {
     }
     boolean hasBacklog = lagMillis > BACKLOG_MILLIS && asOfNanos().isPresent();
     worstLagMillis = hasBacklog ? Math.max(worstLagMillis, lagMillis) : 0;
-    isCatchingUp = lagMillis < worstLagMillis - BACKLOG_MILLIS / 4;
+    // The lag is the stalest lane's, so after a cut it falls only well after the flood has begun.
+    wasCutOff = hasBacklog && (wasCutOff || latest.cutOff());
+    isCatchingUp =
+        (wasCutOff && !latest.cutOff()) || lagMillis < worstLagMillis - BACKLOG_MILLIS / 4;
     state = status(asOfNanos(), before, nowNanos).state();
     return state != before && state != Frame.State.LIVE;
   }

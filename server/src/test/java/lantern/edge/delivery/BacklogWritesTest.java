@@ -22,6 +22,14 @@ class BacklogWritesTest {
   }
 
   @Test
+  void afterACutThatBeginsBeforeTheStalestLaneHasMoved() {
+    var scene = cutOff();
+    scene.cutOff = false;
+    int writes = writesWhileLagChanges(scene, 100);
+    assertTrue(writes < EVENTS / 3, writes + " writes");
+  }
+
+  @Test
   void eventsDoNotWaitBecauseAnotherLaneOfTheirHomeHasStopped() {
     assertTrue(writesWhileLagChanges(new Scene(), 100) >= EVENTS);
   }
@@ -45,6 +53,15 @@ class BacklogWritesTest {
     var reader = scene.following(BOARD);
     scene.topics.publish(BOARD, new byte[8000]);
     assertEquals(numbers(EVENTS + 1, EVENTS + 1), reader.take());
+  }
+
+  private static Scene cutOff() {
+    var scene = new Scene();
+    scene.lagMillis = 20_000L;
+    scene.cutOff = true;
+    scene.following(BOARD);
+    scene.pass(500);
+    return scene;
   }
 
   /** One event comes every 100 ms. */
