@@ -24,7 +24,7 @@ That alone costs a new stream every 5 s. So event streams now take `clock=1`, as
 
 ## When to fall back
 
-The first idea was to try streams after two failed sockets. But an outage fails sockets too, so a share of all viewers would return from each outage on the costlier transport. The client now needs HTTP to answer, and then a socket to the same address to fail. A replica that sheds a storm can still give that verdict wrongly. So the check repeats, and the client returns to a socket within about 45 s. The check costs one request and one socket, only for a client that has failed three times in a row. Its effect on a storm has not been measured, since the load generator does not use this client.
+The first idea was to try streams after two failed sockets. But an outage fails sockets too, so a share of all viewers would return from each outage on the costlier transport. The client now needs HTTP to answer, and then a socket to the same address to fail. A replica that sheds a storm can still give that verdict wrongly. So the check repeats, and the client returns to a socket within about 45 s. The check costs one request and one socket, only for a client that has failed three times in a row. Two suffice if the second timed out: the third attempt gets 20 s, so a proxy that ignored sockets cost over 50 s. Its effect on a storm has not been measured, since the load generator does not use this client.
 
 ## The other gaps
 

@@ -45,6 +45,7 @@ interface Listener {
   signedOut(error: LanternError): void;
 }
 
+const NO_ANSWER = 'no answer';
 const TOKEN_TOO_LARGE =
   'the token is over 32 KiB; grant patterns, such as "lisbon/acme/*", not lists';
 
@@ -63,7 +64,7 @@ export class Connection {
   readonly #fallback: Fallback;
   readonly #listener: Listener;
   readonly #watchdog = new Watchdog(
-    () => this.#failed('no answer'),
+    () => this.#failed(NO_ANSWER),
     () => this.lease.isHeld,
   );
   readonly #page = new AbortController();
@@ -217,7 +218,7 @@ export class Connection {
   /** One failure is routine. From the second in a row, each address's is explained once. */
   #failed(detail?: string, explain = this.#state === 'connected' ? null : this.#diagnose): void {
     const url = this.#addresses.current;
-    if (!this.#isOpen) this.#fallback.failedToOpen();
+    if (!this.#isOpen) this.#fallback.failedToOpen(detail === NO_ANSWER);
     this.drop();
     if (!explain || this.#failures < 2 || this.#explained.has(url)) return;
     this.#explained.add(url);

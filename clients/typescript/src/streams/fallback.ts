@@ -3,6 +3,8 @@ import type { SocketClass } from '../socket.ts';
 
 /** One or two failures are routine, as when a replica restarts. */
 const FAILURES_BEFORE_CHECK = 3;
+/** A third timeout would take another 20 s. */
+const TIMEOUTS_BEFORE_CHECK = 2;
 const CHECK_EVERY_MS = 30_000;
 const CHECK_TIMEOUT_MS = 10_000;
 
@@ -29,8 +31,9 @@ export class Fallback {
     this.#changed = changed;
   }
 
-  failedToOpen(): void {
-    if (++this.#failures >= FAILURES_BEFORE_CHECK && this.#timer === undefined) this.#checkAfter(0);
+  failedToOpen(timedOut: boolean): void {
+    const enough = timedOut ? TIMEOUTS_BEFORE_CHECK : FAILURES_BEFORE_CHECK;
+    if (++this.#failures >= enough && this.#timer === undefined) this.#checkAfter(0);
   }
 
   /** A WebSocket has opened, or the client has closed. */
