@@ -48,7 +48,7 @@ final class Crowd {
 
   /** Call it when a reader has become ready. */
   void wake() {
-    sweepers.forEach(Runnable::run);
+    if (size() > 0) sweepers.forEach(Runnable::run);
   }
 
   void add(WaitingRead read) {

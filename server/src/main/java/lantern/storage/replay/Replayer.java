@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import lantern.base.batch.HeldDictionaries;
+import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.HeapPlan;
@@ -204,8 +205,10 @@ public final class Replayer implements AutoCloseable {
     else addToRecent(request);
   }
 
+  /** A column's lanes all have the same number, modulo four, so that alone would pick one thread. */
   private Crowd recentOf(LaneId lane) {
-    return recent.get(lane.number() % recent.size());
+    int mixed = lane.hashCode() + lane.number() / Column.MAX_COUNT;
+    return recent.get(Math.floorMod(mixed, recent.size()));
   }
 
   private void addToRecent(WaitingRead request) {
