@@ -205,7 +205,9 @@ public final class Replayer implements AutoCloseable {
     else addToRecent(request);
   }
 
-  /** A column's lanes all have the same number, modulo four, so that alone would pick one thread. */
+  /**
+   * A column's lanes all have the same number, modulo four, so that alone would pick one thread.
+   */
   private Crowd recentOf(LaneId lane) {
     int mixed = lane.hashCode() + lane.number() / Column.MAX_COUNT;
     return recent.get(Math.floorMod(mixed, recent.size()));
