@@ -10,5 +10,4 @@ payloads:   # 400 bytes on average
 phases:
   - {name: start, seconds: 6, rate: 0.3}
   - {name: warm-up, seconds: 30}
-  - {name: calm, seconds: 12, begin: 'sh $SAMPLE before'}
-  - {name: end, seconds: 1, begin: 'sh $SAMPLE after'}
+  - {name: calm, seconds: 10, begin: 'PHASE=calm $SAMPLE &'}
