@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +25,7 @@ public final class ResidencyJudge implements Watcher {
 
   /** The lists that one machine has had in force. */
   private static final class Lists {
-    final Map<Residency, Long> endedAtNanos = new IdentityHashMap<>();
+    final Map<Residency, Long> endedAtNanos = new HashMap<>();
     Residency present;
 
     Lists(Machine machine) {
