@@ -70,6 +70,8 @@ final class CheckingViewer {
         prepared != null && crew.setting.balancer().isReady(prepared.backend)
             ? prepared
             : newSession();
+    if (prepared != null && !prepared.equals(next))
+      crew.setting.balancer().countViewers(prepared.backend, -1);
     prepared = null;
     session = next;
     shakingHands = true;
@@ -86,6 +88,8 @@ final class CheckingViewer {
 
   private ViewerSession newSession() {
     Backend to = chooseBackend();
+    // From now on, or all who prepare while they are away would choose by the same counts.
+    crew.setting.balancer().countViewers(to, 1);
     return switch (crew.setting.plan().dialect()) {
       case LANTERN ->
           eventStream
@@ -109,9 +113,8 @@ final class CheckingViewer {
       choices = balancer.ready(sites.stream().flatMap(any -> any.view().stream()).toList());
     }
     if (choices.isEmpty()) choices = own;
-    int last = lastBackend == null ? -1 : choices.indexOf(lastBackend);
-    if (last < 0 || choices.size() == 1) return choices.get(crew.random.nextInt(choices.size()));
-    return choices.get((last + crew.random.nextInt(1, choices.size())) % choices.size());
+    var others = choices.stream().filter(any -> !any.equals(lastBackend)).toList();
+    return balancer.choose(others.isEmpty() ? choices : others, crew.random);
   }
 
   private List<Backend> ownBackends() {
@@ -234,6 +237,7 @@ final class CheckingViewer {
   }
 
   private void detach() {
+    if (session != null) crew.setting.balancer().countViewers(session.backend, -1);
     session = null;
     timers.disconnected(crew.now());
     finishOpening();

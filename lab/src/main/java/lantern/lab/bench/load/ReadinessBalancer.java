@@ -12,10 +12,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
 import lantern.lab.bench.load.RunPlan.Backend;
 
 /**
- * Stands in for a load balancer's health checks, with the timing of {@code
+ * Stands in for a load balancer, with the health checks and the choices of {@code
  * deploy/proxies/haproxy.cfg}. Any thread may use it.
  *
  * <p>A replica is checked from the first time that someone asks about it. One whose admin port has
@@ -31,6 +32,18 @@ public final class ReadinessBalancer implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Map<Backend, Integer> failuresInARow = new ConcurrentHashMap<>();
+  private final Map<Backend, Integer> viewers = new ConcurrentHashMap<>();
+
+  /** The less loaded of two that are drawn at random, so that none fills while others have room. */
+  Backend choose(List<Backend> choices, RandomGenerator random) {
+    Backend one = choices.get(random.nextInt(choices.size()));
+    Backend other = choices.get(random.nextInt(choices.size()));
+    return viewers.getOrDefault(other, 0) < viewers.getOrDefault(one, 0) ? other : one;
+  }
+
+  void countViewers(Backend backend, int change) {
+    viewers.merge(backend, change, Integer::sum);
+  }
 
   List<Backend> ready(List<Backend> backends) {
     return backends.stream().filter(this::isReady).toList();

@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import lantern.lab.bench.load.RunPlan.Backend;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +48,21 @@ class ReadinessBalancerTest {
   void stop() {
     balancer.close();
     admin.stop(0);
+  }
+
+  @Test
+  void survivorsDoNotFillWhileSomeHaveRoom() {
+    var held = new HashMap<Backend, Integer>();
+    for (int i = 0; i < 27; i++) held.put(Backend.unchecked("a", "host", i), i < 4 ? 1000 : 12_500);
+    var replicas = List.copyOf(held.keySet());
+    var random = new SplittableRandom(1);
+    held.forEach(balancer::countViewers);
+    for (int i = 0; i < 147_000; i++) {
+      Backend chosen = balancer.choose(replicas, random);
+      balancer.countViewers(chosen, 1);
+      held.merge(chosen, 1, Integer::sum);
+    }
+    assertTrue(Collections.max(held.values()) < 17_300, held.values().toString());
   }
 
   @Test
