@@ -37,6 +37,9 @@ final class RateControl {
   private static final double POLICED_SHARE = 0.06;
   private static final double BACK_OFF = 0.9;
 
+  /** The part of what it lacks that a flow with under half its demand adds in each window. */
+  private static final double STARVED_STEP = 0.02;
+
   // With no queue the rate rises each round: gently near the capacity last found, and then faster.
   private static final double MIN_STEP = 1.0 / 16;
   private static final double MAX_STEP = 1;
@@ -185,6 +188,9 @@ final class RateControl {
     double targetNanos = QUEUE_NANOS * Math.clamp(Math.sqrt(window.demand() / delivered), 0.6, 2.5);
     double factor = 1 + (targetNanos - queueNanos) / (2.0 * roundNanos);
     long next = (long) (delivered * Math.clamp(factor, 0.5, losing ? BACK_OFF : 1.1));
+    // Far below their demands all flows have the longest target, so that evens out nothing.
+    double lack = window.demand() - 2 * delivered;
+    if (!losing) next += (long) Math.clamp(STARVED_STEP * lack, 0, delivered / 4);
     rate = Math.clamp(next, MIN_RATE, MAX_RATE);
     limited = true;
     calmNanos = 0;
