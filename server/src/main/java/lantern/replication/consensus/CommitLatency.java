@@ -3,8 +3,7 @@ package lantern.replication.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.OptionalLong;
-import java.util.function.ToLongFunction;
-import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Metronome;
 
 /**
  * How quickly a lane commits, as this replica sees it. Votes and handovers wait for the same disks
@@ -20,11 +19,15 @@ final class CommitLatency {
   /** Between commits: the same, with a rotation of the write-ahead log. */
   private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(5000);
 
+  /** It asks after every voter, and commits are slow just when processors are short. */
+  private static final long WATCH_NANOS = MILLISECONDS.toNanos(40);
+
   private static final int MAX_DOUBLINGS = 3;
 
   private final Group group;
   private OptionalLong asOfNanos = OptionalLong.empty();
   private long committedAtNanos;
+  private long watchAtNanos = Long.MIN_VALUE;
   private long slowCommitNanos;
   private int termsSinceCommit;
 
@@ -47,9 +50,7 @@ final class CommitLatency {
     // Anything older was held up by a cut or a pause, and says nothing of the present.
     slowCommitNanos = tookNanos > QUICK_NANOS && tookNanos <= SLOWEST_NANOS ? tookNanos : 0;
     if (!isSlow()) return;
-    long doubtNanos =
-        Math.max(
-            ofMajority(id -> silenceNanos(id, nowNanos)), group.host.health.graceNanos(nowNanos));
+    long doubtNanos = doubtNanos(nowNanos);
     if (doubtNanos < tookNanos) group.lane.noteWorking(nowNanos - doubtNanos);
   }
 
@@ -58,12 +59,12 @@ final class CommitLatency {
    * that ends on a majority shows that the next commit is on its way.
    */
   private void watchDisks(long nowNanos) {
-    if (committedAtNanos - asOfNanos.orElseThrow() <= QUICK_NANOS
+    if (nowNanos < watchAtNanos
+        || committedAtNanos - asOfNanos.orElseThrow() <= QUICK_NANOS
         || nowNanos - committedAtNanos > LONGEST_GAP_NANOS
         || group.role().leader(nowNanos) == null) return;
-    var health = group.host.health;
-    long doubtNanos =
-        Math.max(ofMajority(id -> health.unprovenNanos(id, nowNanos)), health.graceNanos(nowNanos));
+    watchAtNanos = Metronome.next(WATCH_NANOS, nowNanos);
+    long doubtNanos = doubtNanos(nowNanos);
     if (doubtNanos < nowNanos - committedAtNanos) group.lane.noteWorking(nowNanos - doubtNanos);
   }
 
@@ -85,18 +86,19 @@ final class CommitLatency {
     return Math.max(stretched(quickNanos), quickNanos << Math.max(0, termsSinceCommit - 1));
   }
 
-  /** A commit may end well after the voters that synced it have died. */
-  private long silenceNanos(ReplicaId id, long nowNanos) {
-    return id.equals(group.host.self) ? 0 : group.host.health.silenceNanos(id, nowNanos);
-  }
-
-  /** The least figure that a majority of the voters are within. */
-  private long ofMajority(ToLongFunction<ReplicaId> figure) {
-    return group.configuration().ids().stream()
-        .mapToLong(figure)
-        .sorted()
-        .skip(group.configuration().majority() - 1)
-        .findFirst()
-        .orElseThrow();
+  /**
+   * At most how long ago a majority could store. A commit may end well after some voters that
+   * synced it have died or hung.
+   */
+  private long doubtNanos(long nowNanos) {
+    var health = group.host.health;
+    long unprovenNanos =
+        group.configuration().ids().stream()
+            .mapToLong(id -> health.unprovenNanos(id, nowNanos))
+            .sorted()
+            .skip(group.configuration().majority() - 1)
+            .findFirst()
+            .orElseThrow();
+    return Math.max(unprovenNanos, health.graceNanos(nowNanos));
   }
 }

@@ -54,6 +54,8 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   private final Notary notary;
   private final long startedAtNanos;
   private RegionRoom homeRoom = RegionRoom.PLENTY;
+  private List<ReplicaId> voters = List.of();
+  private long votersChains;
   private long tickAtNanos;
   private long vouchedUntilNanos;
   private long leavingUntilNanos;
@@ -292,10 +294,13 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
 
   /** Those that vote in any lane. Lanes differ only while a change is under way. */
   public List<ReplicaId> voters() {
-    return groups.stream()
-        .flatMap(group -> group.configuration().ids().stream())
-        .distinct()
-        .toList();
+    long chains = 0;
+    for (var group : groups) chains += group.configurationChain();
+    if (chains != votersChains || voters.isEmpty()) {
+      votersChains = chains;
+      voters = groups.stream().flatMap(it -> it.configuration().ids().stream()).distinct().toList();
+    }
+    return voters;
   }
 
   /** How often its lanes have gained or lost a voter, in all. */

@@ -260,6 +260,11 @@ final class Group {
     voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
   }
 
+  /** Changes whenever the configuration does. */
+  long configurationChain() {
+    return configurationEntry.chain();
+  }
+
   boolean isConfigurationCommitted() {
     return configurationEntry.position() <= log.committedThrough();
   }
