@@ -17,6 +17,7 @@ import lantern.base.admission.AdmissionController;
 import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
 import lantern.base.admission.Outcome;
+import lantern.base.log.LaneLog;
 import lantern.replication.consensus.GroupReport;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
@@ -113,8 +114,8 @@ class ModestHomeTest {
       if (die) machine.cutPower();
       else machine.syncNanos = ofSeconds(60).toNanos();
     }
-    // The fsyncs that are under way still end, and the next begin within 200 ms.
-    world.runFor(ofMillis(die ? 2000 : 900 + 200 + 2000));
+    if (die) world.runFor(ofSeconds(2));
+    else runUntilAllHaveHungFor(2000, world.machines.subList(0, 2));
 
     var outcomes = new ArrayList<Outcome>();
     var draft = world.author.draft(world.topics.getFirst());
@@ -122,6 +123,24 @@ class ModestHomeTest {
     world.runFor(ofMillis(10));
 
     assertEquals(List.of(Outcome.Refused.HOME_UNREACHABLE), outcomes);
+  }
+
+  /** A disk hangs from its next fsync on. The one under way still ends, and a rest may follow. */
+  private void runUntilAllHaveHungFor(int millis, List<Machine> machines) {
+    var logs = machines.stream().flatMap(it -> it.logs.values().stream()).toList();
+    long synced = 0;
+    for (int hungMillis = 0; hungMillis < millis; hungMillis++) {
+      long before = synced;
+      synced = logs.stream().mapToLong(LaneLog::syncedThrough).sum();
+      if (synced > before || machines.stream().anyMatch(ModestHomeTest::hasSyncedAll))
+        hungMillis = 0;
+      world.runFor(ofMillis(1));
+    }
+  }
+
+  private static boolean hasSyncedAll(Machine machine) {
+    return machine.logs.values().stream()
+        .allMatch(it -> it.syncedThrough() == it.last().position());
   }
 
   @Test
