@@ -91,7 +91,6 @@ class ModestHomeTest {
   }
 
   @Test
-  @KnownBug("slow-syncs-get-503")
   void publishesAreStoredThoughEachSyncTakesMostOfASecond() {
     begin(3);
     world.machines.forEach(machine -> machine.syncNanos = ofMillis(900).toNanos());
