@@ -95,7 +95,7 @@ public final class TokenHolder implements Outlet {
           homesUsed.add(home);
           revoker.served(at, id, home);
         }
-        case REVOKED -> revoker.refused(id);
+        case REVOKED, TOO_OLD -> revoker.refused(id);
         case UNKNOWN -> {}
       }
     }
