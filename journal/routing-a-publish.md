@@ -71,3 +71,15 @@ Only the last was built. In the simulator, from a freeze to the stored retry too
 It now takes under 650 for a freeze, a power cut and an isolation, on five seeds each. A publish
 from another region that was sent to the frozen replica itself still waits for its tunnel to be
 given up, since until then the silence may be a cut with a way round.
+
+## Two paths that have room only together
+
+When the direct link was found full, all of a flow moved to the detour, and overran that too. `FarPublishTest` needs 1,600 of 1,700 publishes answered by the end, and about 40 are always on their way.
+
+| Heavy traffic on the quicker, full link | Answered, in eight seeds | Seeds under 1,600 |
+|---|---|---|
+| None, while the detour has no known limit | 1,535 to 1,662; mean 1,614 | 2 |
+| All that the link grants | 1,589 to 1,660; mean 1,633 | 1. The link stays full, and goes on losing segments |
+| **Every second segment, within that grant** | 1,600 to 1,665; mean 1,639 | None, nor in six more |
+
+Up to 54 publishes are still refused in the first seconds, so the margin is thin.

@@ -113,7 +113,8 @@ final class TunnelStream {
   long pump(List<PublishRoute> routes, long nowNanos) {
     while (!lost.isEmpty() || (!unsent.isEmpty() && hasWindow())) {
       var again = lost.peek();
-      var route = choose(routes, again == null ? null : again.route, nowNanos);
+      var route = again == null ? shortcutWithRoom(routes, nowNanos) : null;
+      if (route == null) route = choose(routes, again == null ? null : again.route, nowNanos);
       if (route == null) {
         return routes.stream()
             .mapToLong(each -> each.link().readyAtNanos())
@@ -128,6 +129,20 @@ final class TunnelStream {
       carrier.send(route, one.segment, nowNanos);
     }
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * A heavy flow leaves up to half of itself on a quicker link that is full. If all of it moved, it
+   * might overrun the next route too.
+   */
+  private @Nullable PublishRoute shortcutWithRoom(List<PublishRoute> routes, long nowNanos) {
+    if (traffic != TrafficClass.HEAVY || nextToSend % 2 == 1) return null;
+    for (var route : routes) {
+      if (route.roundTripNanos() < routes.getFirst().roundTripNanos()
+          && route.link().outbound().limited()
+          && route.link().isReady(nowNanos)) return route;
+    }
+    return null;
   }
 
   /** What a full link has no room for spills onto the next route. What was lost tries another. */
