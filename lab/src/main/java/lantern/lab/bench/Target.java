@@ -64,7 +64,7 @@ final class Target {
 
   @Option(
       names = "--peer",
-      paramLabel = "nats|nchan VIEW PUBLISH",
+      paramLabel = "nats|jetstream|nchan VIEW PUBLISH",
       hideParamSyntax = true,
       arity = "3",
       description = "Load another kind of server, at these two HOST:PORT addresses, to compare.")
@@ -74,8 +74,9 @@ final class Target {
     return switch (peer.isEmpty() ? "" : peer.getFirst()) {
       case "" -> RunPlan.Dialect.LANTERN;
       case "nats" -> RunPlan.Dialect.NATS;
+      case "jetstream" -> RunPlan.Dialect.JETSTREAM;
       case "nchan" -> RunPlan.Dialect.NCHAN;
-      default -> throw new ConfigException("--peer takes nats or nchan");
+      default -> throw new ConfigException("--peer takes nats, jetstream or nchan");
     };
   }
 

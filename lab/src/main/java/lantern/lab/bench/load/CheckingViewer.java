@@ -24,7 +24,7 @@ final class CheckingViewer {
   final int id;
   final List<CheckedTopic> subscriptions = new ArrayList<>();
 
-  /** Nchan's position over all of a connection's channels. */
+  /** Nchan's or JetStream's position over all of a connection's topics. */
   @Nullable String lastMessageId;
 
   /** The last {@code retry:} of an event stream, which a browser remembers. */
@@ -95,7 +95,8 @@ final class CheckingViewer {
           eventStream
               ? new LanternSession.EventStream(this, to)
               : new LanternSession.Socket(this, to);
-      case NATS -> new NatsSession(this, to);
+      case NATS -> new NatsSession.Core(this, to);
+      case JETSTREAM -> new NatsSession.OrderedConsumer(this, to);
       case NCHAN -> new NchanSession(this, to);
     };
   }

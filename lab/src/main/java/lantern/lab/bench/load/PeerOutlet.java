@@ -17,6 +17,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import lantern.base.config.ConfigException;
 import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.report.Measurements.Count;
 import lantern.lab.bench.workload.Catalog;
@@ -42,6 +44,7 @@ abstract sealed class PeerOutlet implements PublisherCrew.Outlet {
 
     void write(String text) {
       channel.write(Unpooled.wrappedBuffer(text.getBytes(US_ASCII)));
+      unflushed = true;
     }
   }
 
@@ -142,8 +145,46 @@ abstract sealed class PeerOutlet implements PublisherCrew.Outlet {
       private void ask() {
         askedAbout = line.inFlight.size();
         line.write("PING\r\n");
-        line.unflushed = true;
       }
+    }
+  }
+
+  /** JetStream's asynchronous publishes, each with an id against repeats and an answer. */
+  static final class JetStream extends PeerOutlet {
+    private static final String CONNECT = "CONNECT {\"verbose\":false,\"headers\":true}\r\n";
+
+    private final String inbox = "_INBOX." + UUID.randomUUID().toString().substring(0, 8);
+    private long published;
+
+    JetStream(PublisherCrew crew, Backend server) {
+      super(crew, server);
+      if (crew.workload.publish().connections() != 1)
+        throw new ConfigException("JetStream needs publish.connections=1");
+    }
+
+    @Override
+    void encode(String topic, ByteBuffer payload, ByteBuf out) {
+      String headers = "NATS/1.0\r\nNats-Msg-Id: " + inbox + published++ + "\r\n\r\n";
+      String sizes = headers.length() + " " + (headers.length() + payload.remaining());
+      out.writeCharSequence(
+          "HPUB bench." + topic + " " + inbox + " " + sizes + "\r\n" + headers, US_ASCII);
+      out.writeBytes(payload).writeByte('\r').writeByte('\n');
+    }
+
+    @Override
+    List<ChannelHandler> handlers(Line line) {
+      var answers =
+          new SimpleChannelInboundHandler<ByteBuf>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+              String said = bytes.toString(US_ASCII);
+              if (said.startsWith("{\"stream\"")) line.confirm();
+              else if (said.startsWith("{")) crew.unknown(line.inFlight.remove());
+              else if (said.equals("PING")) line.write("PONG\r\n");
+              else if (said.startsWith("INFO")) line.write(CONNECT + "SUB " + inbox + " 1\r\n");
+            }
+          };
+      return List.of(new LineBasedFrameDecoder(1 << 16), answers);
     }
   }
 

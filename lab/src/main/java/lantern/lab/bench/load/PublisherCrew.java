@@ -65,6 +65,7 @@ sealed class PublisherCrew extends Crew permits FloodCrew {
           switch (setting.plan().dialect()) {
             case LANTERN -> new LanternOutlet(this, site, share.index());
             case NATS -> new PeerOutlet.Nats(this, site.publish().getFirst());
+            case JETSTREAM -> new PeerOutlet.JetStream(this, site.publish().getFirst());
             case NCHAN -> new PeerOutlet.Nchan(this, site.publish().getFirst());
           };
       homes.add(

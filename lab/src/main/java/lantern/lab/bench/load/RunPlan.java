@@ -14,6 +14,7 @@ public record RunPlan(String run, Dialect dialect, Workload workload, List<Site>
   public enum Dialect {
     LANTERN,
     NATS,
+    JETSTREAM,
     NCHAN
   }
 
