@@ -28,6 +28,8 @@ final class WorkerWatch {
     awaitedBatches.clear();
     for (int number = 0; number < awaitedThrough.length; number++) {
       var lane = lanes.get(number);
+      awaitedThrough[number] = 0;
+      if (!lane.isKept()) continue;
       // An entry that waits for the next beat has not been handed to a worker yet.
       long next = lane.index().appliedThrough() + 1;
       awaitedThrough[number] = lane.index().isApplying() ? next : 0;
@@ -48,6 +50,7 @@ final class WorkerWatch {
 
   private boolean isDone() {
     for (int number = 0; number < awaitedThrough.length; number++) {
+      if (awaitedThrough[number] == 0) continue;
       var lane = lanes.get(number);
       long through = Math.min(awaitedThrough[number], lane.log().committedThrough());
       if (lane.index().appliedThrough() < through) return false;
