@@ -75,9 +75,7 @@ class WholeHomesTest {
 
       for (var machine : region) {
         assertEquals(lanes, held(world, machine).size(), machine + " keeps a quarter");
-        world.runUntil(
-            "each column has two whole keepers",
-            () -> machine.process.report().column().wholeKeepers().equals(List.of(2, 2, 2, 2)));
+        assertEquals(List.of(2, 2, 2, 2), machine.process.report().column().wholeKeepers());
       }
     }
   }
