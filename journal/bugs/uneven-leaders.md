@@ -16,4 +16,4 @@ The move only reshuffled that world. After the cut, three pullers share the link
 
 **Test.** `FailoverTest.leadersEndEvenWhoeverWonTheFirstElections`.
 
-**What is left.** Nine of the ten overload seeds in `HeavySeedsTest` now pass. Seed 15115027 stores 54% of its capacity, against 60. It was not traced, so that test stays marked.
+**What is left.** Nine of the ten overload seeds in `HeavySeedsTest` now pass. Seed 15115027 stores 54% of its capacity, against 60. It was not traced, so that test stays marked. A later build stored 62% on that seed, and what is left seems to be [the doors' doing](../hiccups-and-refusals.md#what-failed).

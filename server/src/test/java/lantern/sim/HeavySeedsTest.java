@@ -12,10 +12,11 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
     disabledReason = "each takes minutes, and may need a heap of 10 GB")
 class HeavySeedsTest {
   @Test
-  @KnownBug("uneven-leaders")
+  @KnownBug("retries-prolong-an-overload")
   void aHomeOfFiveIsWellSoonAfterAnOverload() {
     // Each of these has failed on some build.
-    for (long seed : List.of(14000020, 101, 115, 120, 128, 132, 155, 15115027, 15117036, 7200003))
+    for (long seed :
+        List.of(14000020, 101, 115, 120, 128, 132, 155, 15115027, 15117036, 7200003, 58300007))
       Overload.run(seed);
   }
 
