@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class Holdings<T> {
   /** Either is null if it is not known. */
   public record Owner(@Nullable String user, @Nullable String project) {}
-
-  /** An item, and how heavy its owner would be without it. */
-  public record Victim<T>(T item, long weightWithout) {}
 
   private record Held(Owner owner, long bytes) {}
 
@@ -57,13 +55,26 @@ public final class Holdings<T> {
   }
 
   /** Looks at every owner. Call it only while something is held. */
-  public Victim<T> victim() {
-    var heaviest =
-        byOwner.entrySet().stream()
-            .max(Comparator.comparingLong(each -> weight(each.getKey())))
-            .orElseThrow();
+  public T victim() {
+    return heaviest().getValue().firstEntry().getKey();
+  }
+
+  /** The same item, unless giving so many bytes in its place would make the taker the heavier. */
+  public Optional<T> victimFor(Owner taker, long bytes) {
+    var heaviest = heaviest();
+    Owner loser = heaviest.getKey();
+    if (loser.equals(taker)) return Optional.empty();
     var oldest = heaviest.getValue().firstEntry();
-    return new Victim<>(oldest.getKey(), weight(heaviest.getKey()) - oldest.getValue());
+    // A user or project that they have in common weighs on both alike.
+    boolean shareHalf = user(loser).equals(user(taker)) || project(loser).equals(project(taker));
+    long shift = (oldest.getValue() + bytes) / (shareHalf ? 2 : 1);
+    return weight(loser) - weight(taker) < shift ? Optional.empty() : Optional.of(oldest.getKey());
+  }
+
+  private Map.Entry<Owner, SequencedMap<T, Long>> heaviest() {
+    return byOwner.entrySet().stream()
+        .max(Comparator.comparingLong(each -> weight(each.getKey())))
+        .orElseThrow();
   }
 
   private void count(Owner owner, long bytes) {

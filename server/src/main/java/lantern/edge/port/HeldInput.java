@@ -31,7 +31,7 @@ final class HeldInput {
     if (client.isKnown()) known.put(client, new Owner(client.user(), client.project()), held);
     else strangers.put(client, NOBODY, held);
     while (strangers.used() + known.used() > maxBytes) {
-      Client victim = (strangers.used() > 0 ? strangers : known).victim().item();
+      Client victim = (strangers.used() > 0 ? strangers : known).victim();
       forget(victim);
       // Its requests may have been answered since.
       if (victim.heldBytes() > victim.freeBytes()) shed(victim);

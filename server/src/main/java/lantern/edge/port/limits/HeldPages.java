@@ -39,10 +39,10 @@ public final class HeldPages {
     while (holdings.used() > 0) {
       long weight = holdings.weight(claim.owner) + bytes;
       if (Shares.admits(weight, maxBytes - holdings.used() - bytes)) break;
-      var victim = holdings.victim();
-      if (victim.weightWithout() < weight) return false;
-      release(victim.item());
-      victim.item().drop.run();
+      Claim victim = holdings.victimFor(claim.owner, bytes).orElse(null);
+      if (victim == null) return false;
+      release(victim);
+      victim.drop.run();
     }
     holdings.put(claim, claim.owner, bytes);
     return true;
