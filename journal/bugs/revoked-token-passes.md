@@ -28,6 +28,6 @@ Whether a history voids older tokens is a mark in its epoch, because only the ep
 
 ## A wrong guess
 
-Sampling the cut once a tick seemed enough. On real processes a gateway then passed two reads in the 100 ms after its replica returned. A read now checks the cut itself.
+Sampling the cut once a tick seemed enough. On real processes a gateway then passed two reads just after its replica returned. A read now checks the cut itself. That was not all: a replica that has just started reports a cut, so its gateway served as in one. A process that becomes ready again now waits as one that starts does.
 
 **Tests.** `RevokingTest`, and `revoking.test.ts` on real processes.

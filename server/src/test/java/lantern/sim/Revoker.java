@@ -150,7 +150,11 @@ public final class Revoker {
             meters,
             process::wake,
             process.nowNanos());
-    process.addPortCore(revocations::work);
+    process.addPortCore(
+        nowNanos -> {
+          if (!process.isReady()) revocations.noteUnready();
+          revocations.work(nowNanos);
+        });
     return new Port(revocations, new RequestPasses(revocations));
   }
 

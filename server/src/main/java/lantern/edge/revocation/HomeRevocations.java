@@ -109,6 +109,10 @@ final class HomeRevocations {
 
   private boolean isReadable;
   private boolean wasReadable;
+
+  /** It has been readable since the process last became ready, so a cut excuses it at once. */
+  private boolean ridesOutCuts;
+
   private boolean wasCutOff;
   private long notices;
 
@@ -202,6 +206,11 @@ final class HomeRevocations {
     }
   }
 
+  void noteUnready() {
+    triesFromNanos = all.nowNanos();
+    isReadable = ridesOutCuts = isCurrent;
+  }
+
   /** The home has left the cluster. */
   void close() {
     followed.forEach(Followed::close);
@@ -229,11 +238,12 @@ final class HomeRevocations {
             || (hasEveryNotice && sent.isAtMost(notices, nowNanos - PROOF_NANOS))
             || (isDated && sent.isBeforeUpgrade());
     if (hasHealed) triesFromNanos = nowNanos;
-    boolean hasHadTime = (wasReadable && wasCutOff) || nowNanos - triesFromNanos > CATCH_UP_NANOS;
+    boolean hasHadTime = (ridesOutCuts && wasCutOff) || nowNanos - triesFromNanos > CATCH_UP_NANOS;
     if (isCurrent) isReadable = true;
     else if (hasHealed || !isDated || sent.isAbove(notices)) isReadable = false;
     else isReadable |= hasHadTime && (standing.cutOff() || sent.hasFailed());
     wasReadable |= isReadable;
+    ridesOutCuts |= isReadable;
   }
 
   private void takeNotice(long head, byte @Nullable [] event) {

@@ -145,6 +145,11 @@ public final class Revocations {
     while (!waiting.isEmpty() && !mustWait(waiting.getFirst())) waiting.removeFirst().judged();
   }
 
+  /** Says that the process takes no clients, so that its return counts as a start. */
+  public void noteUnready() {
+    homes.values().forEach(HomeRevocations::noteUnready);
+  }
+
   long nowNanos() {
     return nowNanos;
   }

@@ -170,6 +170,25 @@ class RevokingTest {
   }
 
   @Test
+  void aGatewayWhoseReplicasReturnWaitsForTheHomeAsTheyDo() {
+    var gateway = world.gateways.getLast();
+    var ana = revoker.hold(ANA, List.of(gateway));
+    revoker.requireSettled();
+    var home = world.in(0).getFirst();
+    world.in(1).forEach(Machine::kill);
+    revoker.insist(home, Revocation.ofUser("ana", 200), List.of(home.region));
+    var heal = world.runFor(ofSeconds(15)).cut(world.in(1), world.in(0));
+    ana.disconnect();
+    ana.homesUsed.clear();
+    world.in(1).forEach(Machine::start);
+    world.runUntil("it is ready", () -> gateway.running().isReady());
+    world.runFor(ofSeconds(2));
+    heal.run();
+    world.runUntil("the token is out", ana::isOut);
+    assertFalse(ana.homesUsed.contains(home.region));
+  }
+
+  @Test
   void aCutOffRegionGoesOnServingThroughARestartOfOneProcess() {
     var far = world.in(1);
     world.cut(far, world.in(0));
