@@ -202,6 +202,7 @@ final class Shard {
   private void tick() {
     long nowNanos = System.nanoTime();
     freezes.noteRunning(nowNanos);
+    if (!parts.ready().getAsBoolean()) revocations.noteUnready();
     delivery.setLinger(
         pressure.lingerNanos(delivery.takeLiveTurns(), nowNanos), Pressure.WRITE_NANOS);
     subscribers.dismissSome(admission.dismissalsPerTick.getAsLong());
