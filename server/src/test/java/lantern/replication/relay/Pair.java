@@ -184,6 +184,11 @@ public final class Pair {
     }
 
     @Override
+    public boolean isVoter(ReplicaId replica) {
+      return true;
+    }
+
+    @Override
     public Duration maxHold() {
       return Duration.ofMinutes(30);
     }

@@ -41,6 +41,9 @@ public interface HomeLanes {
   /** Whether these include most of the region's voters. */
   boolean areMostVoters(Predicate<ReplicaId> replicas);
 
+  /** Whether this replica's log shows that one to be a voter. An empty log shows none. */
+  boolean isVoter(ReplicaId replica);
+
   Mandates mandates();
 
   /** How long a region that cannot be reached still counts. */

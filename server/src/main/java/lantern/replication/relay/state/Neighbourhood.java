@@ -32,7 +32,11 @@ public final class Neighbourhood {
   private static final long WAIT_FOR_ALL_NANOS = MILLISECONDS.toNanos(600);
   private static final long WAIT_FOR_MAJORITY_NANOS = MILLISECONDS.toNanos(2000);
 
+  /** A replica takes up a changed config file within 10 s. */
+  private static final long WAIT_TO_BE_LISTED_NANOS = MILLISECONDS.toNanos(15_000);
+
   private final ReplicaId self;
+  private final long startedAtNanos;
   private List<ReplicaId> ids = List.of();
   private final Map<LaneId, LaneId> laneIds = new HashMap<>();
   private final HomeLanes home;
@@ -68,6 +72,7 @@ public final class Neighbourhood {
       Supplier<Room> room,
       long nowNanos) {
     this.self = self;
+    this.startedAtNanos = nowNanos;
     topology.follow(atNanos -> relist(topology, atNanos), nowNanos);
     this.home = home;
     this.health = health;
@@ -121,6 +126,17 @@ public final class Neighbourhood {
     return heardAtNanos.get(id) instanceof Long atNanos
         && !heard.containsKey(id)
         && nowNanos - atNanos < withinNanos;
+  }
+
+  /**
+   * Whether a lane's puller may be refusing this replica, since its config file lacks it as yet. A
+   * keeper that votes is listed by all, and would name that puller.
+   */
+  public boolean mayBeUnlisted(Peers keepers, long nowNanos) {
+    return nowNanos - startedAtNanos < WAIT_TO_BE_LISTED_NANOS
+        && heard.size() < ids.size()
+        && !home.isVoter(self)
+        && !keepers.any(it -> home.isVoter(it.id()));
   }
 
   public boolean areMostDisksShort() {

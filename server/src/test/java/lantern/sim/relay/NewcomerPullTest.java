@@ -1,0 +1,53 @@
+package lantern.sim.relay;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.List;
+import lantern.replication.relay.Inspection;
+import lantern.sim.ConfigFiles;
+import lantern.sim.Machine;
+import lantern.sim.RelayJudge;
+import lantern.sim.Settings;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A new replica starts before the others of its region have the config file that lists it. */
+class NewcomerPullTest {
+  @AutoClose private final World world = new World(Settings.of(1, 4).withLanes(2), 1);
+  private final ConfigFiles files = new ConfigFiles(world);
+  private final Machine newcomer = world.machines.getLast();
+  private final List<Machine> neighbours = world.in(1).subList(0, 3);
+
+  @Test
+  void itLeavesTheLanesToThem() {
+    start();
+    for (int step = 0; step < 100; step++) {
+      world.runFor(ofMillis(100));
+      for (var lane : world.topology.lanes())
+        assertFalse(Inspection.isPuller(RelayJudge.relay(newcomer), lane, newcomer.nowNanos()));
+    }
+    assertEquals(0, world.relayJudge.secondCopies());
+  }
+
+  @Test
+  void butNotForEverSinceTheyMayBeDead() {
+    start();
+    neighbours.forEach(Machine::kill);
+    world.runUntil("it pulls", () -> newcomer.process.report().relay().feeds().size() == 2);
+  }
+
+  private void start() {
+    var first = world.machines.subList(0, 4);
+    first.forEach(it -> files.start(it, files.listing(first, ofMinutes(10))));
+    world.runUntil("all are ready", () -> first.stream().allMatch(world::isWell));
+    var whole = files.listing(world.machines, ofMinutes(10));
+    files.give(first.getFirst(), () -> whole);
+    world.runFor(ofSeconds(5));
+    files.start(newcomer, whole);
+  }
+}
