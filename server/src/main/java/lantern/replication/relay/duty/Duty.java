@@ -42,6 +42,7 @@ public final class Duty {
   private final Streak best = new Streak();
   private final Streak warm = new Streak();
   private final Streak bypassed = new Streak();
+  private boolean mayPullerBeUnheard;
   private Role role = Role.FOLLOWER;
   private Peer.@Nullable Rank rank;
   private long rankKnownAtNanos = Long.MIN_VALUE;
@@ -51,6 +52,11 @@ public final class Duty {
    */
   Duty(int round) {
     this.relieveFitNanos = WARM_UP_NANOS + round * Placement.BETWEEN_LANES_NANOS;
+  }
+
+  /** While a puller may be running unheard, it takes no lane that only seems free. */
+  void setPullerMayBeUnheard(boolean mayBe) {
+    mayPullerBeUnheard = mayBe;
   }
 
   public Role role() {
@@ -90,6 +96,7 @@ public final class Duty {
         switch (role) {
           case FOLLOWER, STANDBY, READY -> {
             if (!isBest || unheardPuller) yield isNext ? Role.STANDBY : Role.FOLLOWER;
+            if (puller == null && mayPullerBeUnheard) yield Role.STANDBY;
             if (puller == null && mayBeUnderrated(peers, nowNanos)) yield Role.STANDBY;
             if (puller == null) yield isPromisedToAnother(peers) ? Role.STANDBY : Role.PULLER;
             yield !mayKeep.test(puller) && mayRelieve(puller, nowNanos) ? Role.READY : Role.STANDBY;

@@ -80,6 +80,7 @@ public final class Succession {
     if (changes.take()) turn = findTurn();
     boolean hearsMajority = context.neighbourhood().side().isMajority();
     var rank = new Peer.Rank(hearsMajority, candidacy.fitness(), turn, context.self());
+    duty.setPullerMayBeUnheard(context.neighbourhood().mayBeUnlisted(peers, nowNanos));
     duty.review(rank, peers, candidacy.hasSource(), isPulling, this::mayKeep, nowNanos);
 
     boolean isOwn = duty.claim() == Claim.PULLER;
