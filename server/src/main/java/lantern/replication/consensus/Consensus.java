@@ -195,6 +195,12 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   @Override
+  public boolean isVoter(ReplicaId replica) {
+    var group = groups.getFirst();
+    return group.log.last().position() > 0 && group.configuration().has(replica);
+  }
+
+  @Override
   public Mandates mandates() {
     return mandates;
   }
