@@ -87,6 +87,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   }
 
   private final ReplyQueue replies;
+  private Access access = shard.parts.access();
   private @Nullable RequestDecoder decoder;
   private Reading reading = new Reading.Head();
   private final long openedNanos = System.nanoTime();
@@ -338,7 +339,10 @@ final class HttpConnection extends Client implements Publishes.Asker {
     Verdict.Accepted token = authenticate(request);
     if (isRevocation) RevokeBody.checkSender(shard.parts.access(), token.grant());
     // Past its share, a publisher is still answered, but does not keep the socket.
+    boolean hadShare = hasShare();
     exchange.last |= !takeShare(token);
+    if (!hadShare && hasShare() && access.isOn() && tryKeepBeyondSocket(Access.CONNECTION_BYTES))
+      access = access.forConnection();
     String holder = shard.parts.access().isOn() ? token.user() : null;
     exchange.seals = SealHeader.exchange(request, shard.parts.seals(), holder);
     if (!listOf(request, CONTENT_ENCODING).stream().allMatch("identity"::equalsIgnoreCase)) {
@@ -453,7 +457,6 @@ final class HttpConnection extends Client implements Publishes.Asker {
   }
 
   private Verdict.Accepted authenticate(HttpRequest request) throws Refusal {
-    Access access = shard.parts.access();
     if (!access.isOn()) return Verdict.ANYONE;
     Verdict verdict = bearerToken(request).map(access::verify).orElse(Verdict.NO_TOKEN);
     // Publishers and proxies take a 401 as final, and try another replica after a 503.
