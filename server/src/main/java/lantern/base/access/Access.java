@@ -18,9 +18,17 @@ public interface Access {
         }
       };
 
+  /** The most heap that the result of {@link #forConnection} keeps. */
+  int CONNECTION_BYTES = 2048;
+
   boolean isOn();
 
   Verdict verify(String token);
+
+  /** The same, for one thread. It remembers its last token, however many others there are. */
+  default Access forConnection() {
+    return this;
+  }
 
   /** The grant of a token that was lately found good, at no more cost than a lookup. */
   default Optional<Grant> recall(String token) {

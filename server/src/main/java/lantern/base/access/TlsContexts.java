@@ -1,6 +1,8 @@
 package lantern.base.access;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -23,7 +25,11 @@ final class TlsContexts {
     List<X509Certificate> chain = CertificateChains.forClients(cert);
     var accepting =
         SslContextBuilder.forServer(key.privateKeyOf(chain.getFirst()), chain)
-            .protocols("TLSv1.3", "TLSv1.2");
+            .protocols("TLSv1.3", "TLSv1.2")
+            // Netty would compress the same chain again for every handshake.
+            .option(
+                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                OpenSslCertificateCompressionConfig.newBuilder().build());
     return new ForClients(build(accepting, cert), expiry(chain));
   }
 

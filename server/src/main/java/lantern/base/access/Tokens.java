@@ -23,6 +23,32 @@ final class Tokens implements Access {
   /** Holds only while {@code keys} are the current ones. */
   private record Remembered(byte[] token, Verifiers keys, Accepted verdict) {}
 
+  /** Puts its token back into the shared slots before each use. */
+  private final class OfConnection implements Access {
+    private static final int OBJECTS_BYTES = 512;
+
+    private @Nullable Remembered last;
+    private int slot;
+
+    @Override
+    public boolean isOn() {
+      return true;
+    }
+
+    @Override
+    public Verdict verify(String token) {
+      if (last != null) remembered.set(slot, last);
+      Verdict verdict = Tokens.this.verify(token);
+      slot = slotOf(token);
+      last = remembered.get(slot) instanceof Remembered it && isSmall(it) ? it : null;
+      return verdict;
+    }
+
+    private static boolean isSmall(Remembered it) {
+      return OBJECTS_BYTES + it.token.length + it.verdict.grant().heapBytes() <= CONNECTION_BYTES;
+    }
+  }
+
   private final KeySource<Verifiers> source;
   private final Parties parties;
   private final Clock clock;
@@ -47,6 +73,11 @@ final class Tokens implements Access {
     boolean expired =
         verdict instanceof Accepted(Grant grant, _) && nowMillis >= grant.expiresAtEpochMillis();
     return expired ? Verdict.EXPIRED : verdict;
+  }
+
+  @Override
+  public Access forConnection() {
+    return new OfConnection();
   }
 
   @Override

@@ -9,7 +9,9 @@ import static lantern.base.access.TestKeyFolder.settle;
 import static lantern.base.access.TestKeyFolder.signed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -159,6 +161,27 @@ class TokensTest {
     folder.pass(Duration.ofSeconds(60));
 
     assertFalse(accepts(token));
+  }
+
+  @Test
+  void aConnectionRemembersItsTokenAmongThousandsUntilItsKeyOrItsTimeIsOver() throws Exception {
+    Access own = access.forConnection();
+    String token = hs256(SECRET, HS256, CLAIMS);
+    Verdict first = own.verify(token);
+    for (int i = 0; i < 5000; i++)
+      assertTrue(accepts(hs256(SECRET, HS256, "{\"n\":" + i + "," + CLAIMS.substring(1))));
+    assertSame(first, own.verify(token));
+    assertInstanceOf(Verdict.Refused.class, own.verify(hs256("x".repeat(32), HS256, CLAIMS)));
+
+    assertEquals(first, own.verify(token));
+    folder.write("jwt.key", "n".repeat(40));
+    settle(security);
+    assertInstanceOf(Verdict.Refused.class, own.verify(token));
+
+    String next = hs256("n".repeat(40), HS256, CLAIMS);
+    assertInstanceOf(Verdict.Accepted.class, own.verify(next));
+    folder.pass(Duration.ofSeconds(60));
+    assertEquals(Verdict.EXPIRED, own.verify(next));
   }
 
   @Test
