@@ -8,4 +8,4 @@
 
 **Test.** `ModestHomeTest#aHomeWithSuchDisksIsStillRefusedPromptlyOnceItIsLost`. It had guessed that the disks hang within 1.1 s of the order, though a simulated fsync may last 1.35 s. It now counts 2 s from the moment when they do. Without the fix, 10 of its 16 hangs in four seeds were refused late.
 
-**Cost.** A commit of over 200 ms now dates the home's life at least 200 ms back. So a home with very slow disks is given up a little sooner.
+**Cost.** A commit of over 200 ms now dates the home's life at least 200 ms back. So a home with very slow disks is given up sooner. With two replicas left and fsyncs of 1.2 s, 2 to 79 of 400 publishes got a needless 503 in four seeds, against 4 to 38. The first version of the fix also failed a lone replica with such a disk, since evidence from just before a commit was ignored.

@@ -65,7 +65,7 @@ final class CommitLatency {
         || group.role().leader(nowNanos) == null) return;
     watchAtNanos = Metronome.next(WATCH_NANOS, nowNanos);
     long doubtNanos = doubtNanos(nowNanos);
-    if (doubtNanos < nowNanos - committedAtNanos) group.lane.noteWorking(nowNanos - doubtNanos);
+    if (doubtNanos < LONGEST_GAP_NANOS) group.lane.noteWorking(nowNanos - doubtNanos);
   }
 
   void noteNewTerm() {
