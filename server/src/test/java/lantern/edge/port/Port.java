@@ -165,7 +165,11 @@ public final class Port implements AutoCloseable {
 
   /** A WebSocket on {@link #BOARD}, past its opening frames. */
   Caller viewer(String... headers) throws IOException {
-    Caller viewer = webSocket(headers).say("{'type':'subscribe','topic':'lisbon/board'}");
+    return viewerOn(connect(), headers);
+  }
+
+  static Caller viewerOn(Caller caller, String... headers) throws IOException {
+    Caller viewer = caller.upgrade(headers).say("{'type':'subscribe','topic':'lisbon/board'}");
     viewer.expectFrame("'type':'subscribed'").expectFrame("'state':'live'");
     return viewer;
   }

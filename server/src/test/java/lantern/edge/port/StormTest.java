@@ -11,6 +11,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -105,13 +106,14 @@ class StormTest {
       for (int i = 0; i < 750; i++) {
         String token = "user-" + i;
         port.grants.put(token, Grant.EVERYTHING);
-        viewers.add(() -> port.viewer("Authorization: Bearer " + token));
+        viewers.add(
+            () -> Port.viewerOn(port.connect().withNoTimeout(), "Authorization: Bearer " + token));
       }
 
       var dropped =
           threads.invokeAll(viewers).stream().filter(it -> it.state() != Future.State.SUCCESS);
 
-      assertEquals(0, dropped.count());
+      assertEquals(List.of(), dropped.map(it -> it.exceptionNow().toString()).distinct().toList());
     }
   }
 }
