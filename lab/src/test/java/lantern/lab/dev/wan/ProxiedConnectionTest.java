@@ -41,7 +41,7 @@ class ProxiedConnectionTest {
         SocketAddress to,
         SocketAddress from,
         ChannelPromise result) {
-      context.fireExceptionCaught(new NotYetConnectedException());
+      context.pipeline().fireExceptionCaught(new NotYetConnectedException());
       result.tryFailure(new ConnectException());
     }
   }
