@@ -32,3 +32,17 @@ Each region skips its own place. Otherwise five homes in four columns would leav
 ## What it costs
 
 Uneven homes load columns unevenly, in disk and in a storm's reads. That was the reason for [the first choice](how-many-lanes.md#columns), and it still holds.
+
+## On real machines
+
+One run of each on a region of 40, with fba52053. Neither lost an event.
+
+| | 8 lanes | 1 lane |
+|---|---|---|
+| A replica's cores, calm | 0.98 | 0.72 |
+| The worst 5 s, calm | 0.67 s | 0.75 s, where one column had 17.3 |
+| Acknowledgement p50; p99 | 30; 236 ms | 22; 578 ms |
+| Publishes refused, calm | None | 9% |
+| Level after a 20 s cut | 13 s | 20 s |
+
+One host had two cores stolen throughout the first run.

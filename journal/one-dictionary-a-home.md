@@ -25,3 +25,5 @@ Every replica of a home applies all its lanes, so each leader already holds the 
 
 - A lane may have one busy topic with events of its own kind. So each leader still trains, and borrows only if its recent events grow by at most 3%.
 - A dictionary may be used for 150 s from its first sample. Borrowing adds up to 24 s, so a lane now carries its own for 126 s, and trains every 100 s. A leader whose copy of the first lane lags would add that lag, until it is judged sick and hands its lanes over.
+
+[The data path](the-data-path.md#each-change) has the gain on real machines.

@@ -160,11 +160,6 @@ final class Mirror {
     idle.add(item);
   }
 
-  /** Whether some client waits for a topic's head. */
-  synchronized boolean awaitsHeads() {
-    return unanswered > 0;
-  }
-
   synchronized int size() {
     return items.size();
   }

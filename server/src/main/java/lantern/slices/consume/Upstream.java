@@ -105,31 +105,16 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   private long sweepAtNanos;
   private volatile boolean hasEverySource;
 
-  /** Spent once slices have been taken in it. Null on a gateway, where nothing else has a beat. */
-  private final @Nullable Metronome beat;
-
-  private boolean hasSlices;
-
-  /** Its next turn is at the next beat, and nothing wakes it sooner. */
-  private volatile boolean isResting;
-
   private Upstream(
       Parts parts,
       SliceConsumer consumer,
       Supplier<List<Share>> listedShares,
       Supplier<List<ReplicaId>> replicas,
       Supplier<Census> census,
-      @Nullable Metronome beat,
       long nowNanos) {
     this.topology = parts.topology;
     this.consumer = consumer;
-    this.inbox =
-        new TaskQueue(
-            () -> {
-              if (!isResting) parts.wake.run();
-            },
-            BATCH_NANOS);
-    this.beat = beat;
+    this.inbox = new TaskQueue(parts.wake, BATCH_NANOS);
     this.mirror = new Mirror(parts.maxTopics, this::isReachable, inbox::nudge);
     this.partBytes = Math.min(PART_MAX_BYTES, parts.pagesBytes / (1 + 2L * Share.most(consumer)));
     this.seals = new SealDesk(topology.regions());
@@ -185,7 +170,6 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
         () -> Share.all(consumer, topology, region, topology.lanesKeptIn(region)),
         () -> topology.replicas(region),
         census,
-        null,
         nowNanos);
   }
 
@@ -207,7 +191,6 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
                 topology.lanesKeptIn(region).stream().filter(isTaken).toList()),
         () -> topology.neighbours(self),
         () -> Census.NONE,
-        Metronome.of(topology, region),
         nowNanos);
   }
 
@@ -334,7 +317,6 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
 
   @Override
   public long turn(long nowNanos) {
-    isResting = false;
     long waitNanos = inbox.drain(nowNanos);
     boolean isTick = nowNanos - tickAtNanos >= 0;
     unpack(isTick, nowNanos);
@@ -349,25 +331,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
       source.flush(nowNanos);
       if (source.hasBacklog()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
     }
-    if (beat != null && hasSlices) beat.spend(nowNanos);
-    hasSlices = false;
-    isResting = beat != null && !beat.isDue(nowNanos) && waitNanos > 0 && !isAwaited();
-    if (isResting) return readAtNanos();
     return nowNanos + Math.min(waitNanos, tickAtNanos - nowNanos);
-  }
-
-  /**
-   * Until then, what its sources send may wait in the sockets. A replica takes all their slices
-   * together, once a beat, so that they share a wake-up here and in the client port.
-   */
-  public long readAtNanos() {
-    return beat != null && isResting ? beat.dueAtNanos() : Long.MIN_VALUE;
-  }
-
-  /** Whether a client waits for an answer, or the port for what has come. */
-  private boolean isAwaited() {
-    for (var source : sources) if (source.hasBacklog() || source.readsWaiting() > 0) return true;
-    return mirror.awaitsHeads();
   }
 
   public UpstreamReport report(long nowNanos) {
@@ -389,7 +353,6 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   }
 
   private void take(ColumnSource source, Contact from, SliceReply reply) {
-    hasSlices |= reply instanceof SliceReply.Slice;
     switch (reply) {
       case SliceReply.Streamed streamed -> source.receive(from, streamed);
       case SliceReply.Paged page -> source.receive(from, page);
