@@ -103,3 +103,24 @@ Three runs each, in turns. Other tenants disturbed every run of the first row bu
 2. What bounds a storm and a returning region now? Four replicas run under a profiler.
 
 It uses the same layout, and `one-region-short.yaml` to keep the price down.
+
+### The answers
+
+Each count of lanes ran once, on fba52053 and the same hosts. The three runs and their set-up took 117 core-hours. None lost an event, and every subscription was level at the end. One host had over 2 cores stolen throughout. 0.5.0 was not run.
+
+| | 8 lanes | 2 | 1 |
+|---|---|---|---|
+| The median replica's cores, calm; the busiest's | 0.98; 1.34 | 0.79; 1.11 | 0.72; 1.05 |
+| Of that, the core thread | 0.21 | 0.13 | 0.13 |
+| Calm, the worst 5 s | 0.67 s | 0.32 s | 0.75 s |
+| An acknowledgement, calm: p50; p99 | 30; 236 ms | 29; 164 ms | 22; 578 ms |
+| Refused while calm | None | None | 254,000 |
+| Refused in the whole run | 135,000 | 461,000 | 2,032,000 |
+| The first 5 s | 2.3 s | 3.2 s | 3.3 s |
+| 99.9% of a storm is back after | 13.9 s | 11.8 s | 11.9 s |
+| Level after a 20 s cut | 13 s | 26 s | 20 s |
+| 13 die, the worst 5 s | 3.2 s | 6.7 s | 6.6 s |
+
+Fewer lanes save a fifth to a quarter of each replica, and columns of whole homes ended the earlier collapse. But Sydney's own home then refused far more, as its publishes all pass through one or two leaders that also serve 11,000 viewers.
+
+The script put Lantern on the first two cores of the four hosts that I looked at, as it should.
