@@ -94,7 +94,7 @@ No metric shows the pace, so these causes are inferred:
 - **The start is too bold for full hosts,** as the 2,251 early refusals suggest.
 
 Next, export the rate and the round trip as metrics. Then try a longer target for the puller that is
-furthest behind, and count the leaders' commit time beside the round trip.
+furthest behind, and count the leaders' commit time beside the round trip. [The sequel](the-slowest-lane.md) has what came of that.
 
 ## Wrong guesses
 

@@ -9,7 +9,7 @@ A region of 40 real replicas took 20 s to clear the backlog of a 20 s cut, where
 | By the bytes that hosts received, the backlog moved at 2.2 times the feed in seconds 2 to 4, at 2.7 times in 5 to 7, and then ever slower | The tail is the trouble. Half of the time went on the last third of the bytes |
 | In seconds 12 to 15, four replicas logged each column's lag. Some were level, one gained 3 s each second, and Lisbon's column 1 gained 0.4 | Pullers share unevenly |
 | 0.5.0, with no pace, had received nearly all after 13 s. Its hosts were full until second 18 | The links were not the bound, and the pace held some lanes back |
-| The mean replica took 1.23 cores, against 0.99 when calm. The compiler, the port and the core thread added 0.08, 0.07 and 0.03. Applying and slices added 0.05 together | A backlog is already cheap for each event. Larger pieces or a tree of copies could gain little, so neither was built |
+| The mean replica took 1.23 cores, against 0.99 when calm. The compiler, the port and the core thread added 0.08, 0.07 and 0.03. Applying and slices added 0.05 together | A backlog is already cheap for each event. Larger pieces could gain little, and were not built |
 | In seconds 1 and 2 the port took 0.5 core, and one host resent 12,000 TCP segments | Viewers' writes were not yet shared |
 
 ## Three causes
@@ -38,6 +38,21 @@ Simulated with four lanes of 500 kB/s, eight replicas in columns, a link of 5.8 
 - Slack counts only pauses of over 50 ms, so it missed hosts that are steadily a little late.
 - The quicker rise was not kept. It would overshoot again behind a shared egress, and that was not tested.
 
+## Forty real replicas again
+
+One run each of fba52053, which has all of the above and other changes too. Lantern now had its cores to itself, so the gain is not this work's alone.
+
+| | 8 lanes | 1 lane |
+|---|---|---|
+| Level after | 13 s | 20 s |
+| Publishes refused meanwhile | 38,600 | About 20,000 a second. It also refused when calm |
+| The backlog's best speed | 3.5 times the feed | About 3 times |
+| What a puller sent, against the median host | Up to about 2 times | Up to 8 times |
+
+**With eight lanes the refusals look like one lane's.** Every replica refused alike, the shortfall was one lane's rate, and the slowest answers rose steadily from 0.8 to 3.1 s before falling at once. A starved leader would explain that, but it was not identified. Steering the pace by the home's commit time was considered, and not built: replicas took 1.47 cores at 1.5 times the feed, and 1.5 at 3.4 times.
+
+**With one lane the puller does too much.** It sends a whole home's backlog to nine keepers. [Two levels lost](spreading-in-a-region.md) for live traffic, so only a backlog takes them: three keepers pass it on to the rest (`CopyTree`). Simulated with ten keepers whose networks carry 2.5 times the puller's calm need, two seeds were level after 5.0 and 5.1 s, against 13.2 and 13.6. The first draft gained nothing, since it used only fit keepers, and after a cut nearly all count as unfed.
+
 ## Shares on a link that is far too thin
 
 With a quarter of the room that they needed, two flows kept 31 and 10 kB/s for 20 s. Both had the longest target for the queue, so nothing evened them out. A flow with under half of its demand now adds 2% of what it lacks in each window. Over 40 seeds, the stalest lane's lag after 20 s fell from a median of 17.9 s to 17.7, and at worst from 19.4 to 18.9. A step of 4% did no better.
@@ -46,4 +61,4 @@ Repeating adverts once a second on such a link, in place of four times, changed 
 
 ## Loops and constants
 
-No loop came or went. Six named constants came.
+No loop came or went. Eight named constants came.

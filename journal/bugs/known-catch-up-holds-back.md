@@ -47,6 +47,19 @@ Eight draws of the marked scene, with turns of 2 ms, gave the others a worst lag
 
 So the planner's moves are not the cause, and neither was kept. In a traced draw, live feeds with their parity and control messages already took about four fifths of each egress. The backlog overflowed the two relaying regions' within a second. Live pullers then asked the home for what they had lost, and overflowed that too.
 
-**Cost.** The returning region is live a second or two later where an egress has a known limit. The 18 `recovery` seeds that passed both before and after used 46% of their time allowed, on average, in place of 41%. Their draws shift with any change, so that is rough.
+## A slower return
+
+Eight draws of the marked scene, with turns of 1 ms. The first row has six.
+
+| Try | The others' worst lag: median, ms | The returning region is live after, s |
+|---|---|---|
+| As it is | 1,385 | 12.5 to 16.5 |
+| The ceiling and its floor grow less than half as fast | 793 | 16 to over 20 |
+| For 15 s the returning region asks no second region for a share of its backlog | 716 | 18 to over 20 |
+| The same, unless its parent's link is full | 1,159 | 14 to over 20 |
+
+Each flow has its own ceiling, so a puller gets round it by asking more regions. The third try meets the limit, but it slowed four of five `recovery` seeds, and made one of them late. None was kept. A cure needs one budget for each egress.
+
+**Cost** of the ceiling. The returning region is live a second or two later where an egress has a known limit. The 18 `recovery` seeds that passed both before and after used 46% of their time allowed, on average, in place of 41%. Their draws shift with any change, so that is rough.
 
 **Test.** `SharedEgressTest#theOtherRegionsStayLive`. `#alsoWithLessToSpare` is marked.

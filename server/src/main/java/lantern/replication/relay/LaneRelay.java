@@ -309,7 +309,7 @@ final class LaneRelay implements Children.Host {
       boolean wanted = context.home().wantsCatchUp(localLane.id());
       copier.follow(wanted ? copier.aheadOrPresent(donors()) : null, nowNanos);
     } else if (isKept()) {
-      intake.tick(peers, nowNanos);
+      intake.tick(peers, succession.turn(), nowNanos);
     }
     // A region that is to take this one as its parent waits to see the new path.
     var next = intake.puller() instanceof Puller puller ? puller.nextParentRegion() : null;

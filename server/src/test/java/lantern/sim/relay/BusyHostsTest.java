@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import lantern.base.admission.Outcome;
@@ -86,6 +88,25 @@ class BusyHostsTest {
     assertLiveWithin(far, 9000);
   }
 
+  /** Sending all nine copies, the puller's network would need 13 s. */
+  @Test
+  void keepersShareTheCopyingOfABacklog() {
+    cutOffTenKeepers();
+    assertLiveWithin(far, 9000);
+    assertEquals(0, world.relayJudge.secondCopies());
+  }
+
+  @Test
+  void andDoWithoutThoseThatPassItOnIfTheyStop() {
+    cutOffTenKeepers();
+    feeds.run(3);
+    var busiest = new ArrayList<>(far.stream().filter(this::pullsNothing).toList());
+    busiest.sort(Comparator.comparingLong(it -> -it.costs.bytes()));
+    busiest.removeFirst().kill();
+    busiest.removeFirst().hangDisk();
+    assertLiveWithin(busiest, 10_000);
+  }
+
   @Test
   void aReplicaStoresNoFasterThanItApplies() {
     start(2, 4 * FEED);
@@ -107,6 +128,16 @@ class BusyHostsTest {
     feeds = new Feeds(Settings.of(1, replicas), LISBON, SYDNEY).loadUnevenly(feed);
     world = feeds.world;
     far = world.in(1);
+  }
+
+  private void cutOffTenKeepers() {
+    feeds = new Feeds(Settings.of(1, 10).withLanes(1), LISBON, SYDNEY).loadUnevenly(FEED / 2);
+    world = feeds.world;
+    far = world.in(1);
+    limit(HostCosts::limitNetwork);
+    var heal = feeds.cut(0, 1);
+    feeds.run(20);
+    heal.run();
   }
 
   private boolean pullsNothing(Machine machine) {

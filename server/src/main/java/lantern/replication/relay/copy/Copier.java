@@ -32,6 +32,7 @@ public final class Copier {
 
   private final LocalLane localLane;
   private final HomeLanes home;
+  private final CopyTree tree;
   private final long windowBytes;
   private final RelayCounters tally = new RelayCounters();
   private final Streak owed = new Streak();
@@ -68,6 +69,7 @@ public final class Copier {
   public Copier(RelayContext context, LocalLane localLane, long nowNanos) {
     this.localLane = localLane;
     this.home = context.home();
+    this.tree = new CopyTree(localLane);
     this.windowBytes = context.reserve().fitInHeap(WINDOW_BYTES);
     this.targetAtNanos = nowNanos;
     this.reachedAsOfNanos = nowNanos - LEVEL_WITHIN_NANOS;
@@ -136,10 +138,13 @@ public final class Copier {
    * The neighbour through which the puller's entries should come. A shunned puller is left only for
    * a neighbour that does better, since it may be the only one with anything to send.
    */
-  public @Nullable Peer upstream(Peers peers, long nowNanos) {
+  public @Nullable Peer upstream(Peers peers, int ownTurn, long nowNanos) {
     var puller = peers.puller();
     var source = puller == null ? peers.bridge() : puller;
-    if (source != null && !isShunned(source) && !hasNothingToGive(source)) return source;
+    if (source != null && !isShunned(source) && !hasNothingToGive(source)) {
+      var forwarder = tree.forwarder(source, peers, ownTurn, nowNanos);
+      return forwarder == null || isShunned(forwarder) ? source : forwarder;
+    }
     var other = aheadOrPresent(peers);
     boolean doesBetter =
         other != null && (hasMore(other) || (inlet != null && isFlowing(inlet, nowNanos)));

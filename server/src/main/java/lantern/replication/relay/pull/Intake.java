@@ -139,11 +139,12 @@ public final class Intake {
   }
 
   /** A puller collects what its neighbours have, stored or not, before it asks across a link. */
-  public void tick(Peers peers, long nowNanos) {
+  public void tick(Peers peers, int ownTurn, long nowNanos) {
     copier.compareEpochs(peers, context.neighbourhood().isSettled());
     boolean hasRival = peers.puller() != null || peers.bridge() != null;
     boolean isInCharge = duty.claim() == Claim.PULLER && (isPulling() || !hasRival);
-    var neighbour = isInCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers, nowNanos);
+    var neighbour =
+        isInCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers, ownTurn, nowNanos);
     takeover.review(duty.claim() == Claim.PULLER, peers, nowNanos);
     handoff.expect(isInCharge && takeover.isSure(), peers, nowNanos);
     noteSides(peers, nowNanos);

@@ -1,0 +1,54 @@
+package lantern.replication.relay.copy;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Comparator;
+import lantern.replication.relay.message.LaneStatus.Fitness;
+import lantern.replication.relay.state.LocalLane;
+import lantern.replication.relay.state.Peer;
+import lantern.replication.relay.state.Peers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * While a lane has a backlog, a few keepers pass it on to the rest, so that the puller's network
+ * does not set the pace. Live entries come straight from the puller, which is quicker.
+ */
+final class CopyTree {
+  private static final int FORWARDERS = 3;
+  private static final long BACKLOG_NANOS = SECONDS.toNanos(3);
+
+  private final LocalLane localLane;
+  private boolean hasBacklog;
+
+  CopyTree(LocalLane localLane) {
+    this.localLane = localLane;
+  }
+
+  /**
+   * The keeper to copy from in place of the puller, if any. It comes before this one in the
+   * succession, so copies form no loop.
+   */
+  @Nullable Peer forwarder(Peer puller, Peers peers, int ownTurn, long nowNanos) {
+    long lagNanos = nowNanos - localLane.lane().asOfNanos().orElse(nowNanos);
+    hasBacklog = lagNanos > (hasBacklog ? BACKLOG_NANOS / 3 : BACKLOG_NANOS);
+    var epoch = localLane.mark().epoch();
+    if (!hasBacklog || !puller.status().mark().epoch().equals(epoch)) return null;
+    var forwarders =
+        peers.all().stream()
+            .filter(it -> it.status().turn() < ownTurn && follows(it, puller))
+            .sorted(Comparator.comparingInt(it -> it.status().turn()))
+            .limit(FORWARDERS)
+            .toList();
+    return forwarders.size() < FORWARDERS ? null : forwarders.get(ownTurn % FORWARDERS);
+  }
+
+  /** Each keeper that looked for a way out during the cut is still unfed for a while. */
+  private static boolean follows(Peer peer, Peer puller) {
+    var status = peer.status();
+    return !peer.isPuller()
+        && (status.fitness() == Fitness.FIT || status.fitness() == Fitness.UNFED)
+        && !status.isRefilling()
+        && puller.id().equals(status.puller())
+        && status.mark().epoch().equals(puller.status().mark().epoch());
+  }
+}
