@@ -67,8 +67,12 @@ final class Connection implements Pipe {
     if (frames == null) return;
     unflushed = null;
     int length = frames.readableBytes();
-    if (closed || channel == null) frames.release();
-    else channel.writeAndFlush(frames).addListener(_ -> queuedBytes -= length);
+    if (closed || channel == null) {
+      frames.release();
+      return;
+    }
+    var written = channel.writeAndFlush(frames).addListener(_ -> queuedBytes -= length);
+    if (!written.isDone()) RestingLoop.noteUnfinishedFrame(channel);
   }
 
   @Override

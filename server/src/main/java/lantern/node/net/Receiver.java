@@ -42,7 +42,10 @@ final class Receiver extends ByteToMessageDecoder {
       if (length < 0 || length > maxFrameBytes) {
         throw new WireReader.Malformed("it is not a Lantern replica, or only one end uses TLS");
       }
-      if (in.readableBytes() < Integer.BYTES + length) return;
+      if (in.readableBytes() < Integer.BYTES + length) {
+        RestingLoop.noteUnfinishedFrame(context.channel());
+        return;
+      }
       var frame = in.nioBuffer(in.readerIndex() + Integer.BYTES, length);
       in.skipBytes(Integer.BYTES + length);
       sink.accept(frame);

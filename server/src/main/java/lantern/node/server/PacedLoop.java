@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.locks.LockSupport;
 import lantern.base.peer.Metronome;
+import lantern.node.net.RestingLoop;
 import lantern.node.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * An event loop that, under load, naps where no socket can wake it. Waking and flushing cost more
  * than a message does, so messages wait in the kernel for company. Timers are still on time.
  */
-final class PacedLoop extends SingleThreadIoEventLoop {
+final class PacedLoop extends SingleThreadIoEventLoop implements RestingLoop {
   private static final long PACE_NANOS = MICROSECONDS.toNanos(700);
 
   /** Sockets are read at least this often, so that no flood of tasks can hide a neighbour. */
@@ -45,6 +46,11 @@ final class PacedLoop extends SingleThreadIoEventLoop {
   void restUntil(long nanos) {
     restUntilNanos = hasRead ? nanos : Math.min(nanos, restUntilNanos);
     hasRead = false;
+  }
+
+  @Override
+  public void skipRest() {
+    restUntil(Long.MIN_VALUE);
   }
 
   /** Has a task that was just handed over run without waiting for a nap to end. */

@@ -23,8 +23,14 @@ import org.jspecify.annotations.Nullable;
  * Projects take turns, so a flood from one delays another by a batch or two.
  */
 final class Sequencer {
-  /** A batch ends with the proposal that takes it past this. */
+  /**
+   * A batch ends with the proposal that would take its entry past this, if it compresses as the
+   * last one did. A lane stores one batch for each commit, so this is its capacity.
+   */
   private static final int BATCH_BYTES = 1 << 20;
+
+  /** Or past this before compression. With the largest request on top, any data fits an entry. */
+  private static final int UNCOMPRESSED_BATCH_BYTES = 3584 << 10;
 
   /** Or one project's part past this for each worker: a few milliseconds of their time. */
   private static final int PROJECT_BYTES_PER_WORKER = 256 << 10;
@@ -55,6 +61,7 @@ final class Sequencer {
   /** A project that has the lane to itself delays nobody, and may fill whole batches. */
   private long sharedUntilNanos = Long.MIN_VALUE;
 
+  private int batchBytes = BATCH_BYTES;
   private String lastProject = "";
   private @Nullable Preparing preparing;
   private @Nullable Written written;
@@ -156,7 +163,7 @@ final class Sequencer {
     limits.topics().update(nowNanos);
     limits.keptBytes().update();
     var places =
-        waiting.take(BATCH_BYTES, nowNanos < sharedUntilNanos ? projectBatchBytes : BATCH_BYTES);
+        waiting.take(batchBytes, nowNanos < sharedUntilNanos ? projectBatchBytes : batchBytes);
     if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
       waiting
           .takeIf(it -> backlog.isOverdue(it, nowNanos))
@@ -187,6 +194,12 @@ final class Sequencer {
       check(nowNanos <= proposal.deadlineNanos, "no publish is written after its deadline");
       proposal.leave();
     }
+    long takenBytes = proposals.stream().mapToLong(it -> it.sizeBytes).sum();
+    batchBytes =
+        Math.clamp(
+            BATCH_BYTES * takenBytes / (1 + batch.body().length),
+            BATCH_BYTES,
+            UNCOMPRESSED_BATCH_BYTES);
     var entry = appender.write(batch.eventCount(), batch.body(), nowNanos);
     written = new Written(proposals, batch.outcomes(), entry);
   }
