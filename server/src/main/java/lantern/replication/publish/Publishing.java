@@ -259,7 +259,7 @@ public final class Publishing implements Endpoint {
       held = new ArrayList<>();
       again.forEach(proposal -> dispatch(proposal, nowNanos));
     }
-    sequencers.settle();
+    sequencers.settle(nowNanos);
     long next = fromAbroad.turn(nowNanos);
     next = Math.min(next, rooms.turn(nowNanos));
     next = Math.min(next, sequencers.turn(givenUpTicks >= HOME_LOST_TICKS, nowNanos));

@@ -35,6 +35,9 @@ final class Sequencer {
   /** Or one project's part past this for each worker: a few milliseconds of their time. */
   private static final int PROJECT_BYTES_PER_WORKER = 256 << 10;
 
+  /** A project's part grows with commits that take longer, since others wait for those anyway. */
+  private static final long QUICK_COMMIT_NANOS = MILLISECONDS.toNanos(10);
+
   private static final int BACKLOG_BYTES = 6 << 20;
 
   /**
@@ -62,6 +65,8 @@ final class Sequencer {
   private long sharedUntilNanos = Long.MIN_VALUE;
 
   private int batchBytes = BATCH_BYTES;
+  private long writtenAtNanos;
+  private long commitNanos;
   private String lastProject = "";
   private @Nullable Preparing preparing;
   private @Nullable Written written;
@@ -113,8 +118,9 @@ final class Sequencer {
    * Whoever leads by now, the entry that committed in the batch's place tells its fate. The answers
    * wait until it is applied, so that a publisher can read here what it has written.
    */
-  void settle() {
+  void settle(long nowNanos) {
     if (written == null || lane.index().appliedThrough() < written.entry.position()) return;
+    commitNanos = nowNanos - writtenAtNanos;
     var batch = written;
     var committed = lane.log().recent(batch.entry.position());
     written = null;
@@ -162,8 +168,8 @@ final class Sequencer {
     limits.keys().update(nowNanos);
     limits.topics().update(nowNanos);
     limits.keptBytes().update();
-    var places =
-        waiting.take(batchBytes, nowNanos < sharedUntilNanos ? projectBatchBytes : batchBytes);
+    long projectBytes = projectBatchBytes * Math.max(1, commitNanos / QUICK_COMMIT_NANOS);
+    var places = waiting.take(batchBytes, nowNanos < sharedUntilNanos ? projectBytes : batchBytes);
     if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
       waiting
           .takeIf(it -> backlog.isOverdue(it, nowNanos))
@@ -201,6 +207,7 @@ final class Sequencer {
             BATCH_BYTES,
             UNCOMPRESSED_BATCH_BYTES);
     var entry = appender.write(batch.eventCount(), batch.body(), nowNanos);
+    writtenAtNanos = nowNanos;
     written = new Written(proposals, batch.outcomes(), entry);
   }
 

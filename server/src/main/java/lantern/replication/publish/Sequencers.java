@@ -43,8 +43,8 @@ final class Sequencers {
   }
 
   /** Answers what has committed. Call it before each turn. */
-  void settle() {
-    sequencers.forEach(Sequencer::settle);
+  void settle(long nowNanos) {
+    sequencers.forEach(sequencer -> sequencer.settle(nowNanos));
   }
 
   /** Writes what is due, and returns the latest time for the next turn. */

@@ -51,7 +51,9 @@ class UpgradeRun {
     keys.present();
     var layout = DevLayout.of(folder, List.of("lisbon", "virginia", "sydney"), 3).withGateways(1);
     // Its last viewers read from the first event, and a slow run outlasts the usual retention.
-    cluster = new DevCluster(Keys.secure(layout).withSetting("drain", "4s").withSetting("retention", "30m"));
+    cluster =
+        new DevCluster(
+            Keys.secure(layout).withSetting("drain", "4s").withSetting("retention", "30m"));
     var token = Optional.of(keys.token());
     inspector = new Inspector(cluster, token);
     var http = HttpClient.newBuilder().sslContext(keys.clientContext());
