@@ -52,7 +52,7 @@ A new process opens a second port on loopback, with throwaway keys and topics in
 
 At first each wave waited for `live`, and the whole took 24 to 30 s. Waiting for any status takes 10 to 12 s. With that, and 5,500 who stayed, first storms took 4.2 and 3.6 s, against 3.1 in one run without it, on a shared machine.
 
-So it helps only a replica that has had no viewers, and is off unless `-Dlantern.warmUp=true`. It runs none of the log, the index, replay or consensus. Code that was compiled for its stand-ins is probably thrown away when the real ones come.
+So it helps only a replica that has had no viewers. It was off unless `-Dlantern.warmUp=true`, and is now removed; 4abd206d has the code. It runs none of the log, the index, replay or consensus. Code that was compiled for its stand-ins is probably thrown away when the real ones come.
 
 **Not tried:** replaying real topics in the background, or a whole replica in the rehearsal.
 
@@ -70,3 +70,24 @@ One profile of a third storm, as shares of about 4,300 samples on the port's thr
 | Heads | 3% |
 
 Replay took 900 samples more, a third of them in zstd. TLS is native already, and no stage in Java stands out, so none was cut.
+
+## Six more settings of the compiler
+
+The ahead-of-time cache already holds the training's method profiles. A log of one first storm had 269 optimizing compilations in 11 s. Only 26 were of methods that had been compiled before, so thrown-away code is not the cause. Replay and the disk had 72, and the rest were spread thinly.
+
+Eight arms ran side by side on febee4ec, each a replica with two cores, one of two columns, and the storm above. The C client now made the post-quantum key exchange, and 600 viewers had trickled back first. Of six runs, the first three are left out, since the machine's cores waited half as long as they ran, or more. The waits were still a third in the others.
+
+| Seconds until 99.9% were back | First storm | Second | The compiler in the first, µs a viewer |
+|---|---|---|---|
+| As shipped | 7.8, 6.9, 6.8 | 5.4, 5.7, 5.1 | 429, 356, 386 |
+| As shipped, again | 8.0, 7.0, 6.8 | 5.1, 5.1, 5.2 | 463, 476, 399 |
+| The training's profiles ignored | 9.1, 7.7, 6.8 | 4.8, 4.6, 4.8 | 707, 550, 500 |
+| `AOTCompileEagerly` with `SkipTier2IfPossible` | 8.1, 6.6, 7.0 | 4.9, 4.8, 4.2 | 392, 408, 392 |
+| The patient queue, and no delay before profiling | 8.0, 7.0, 7.0 | 5.4, 5.1, 4.7 | 597, 448, 508 |
+| Six times the thresholds | 10.8, 8.5, 8.6 | 5.5, 6.4, 6.1 | 403, 351, 383 |
+| Half the inlining, and fewer loop passes | spoiled, 6.4, 6.8 | spoiled, 5.1, 5.2 | 256, 287 |
+| The compiler at nice 10, from 30 s after the start | 7.4, 5.8, spoiled | 5.4, 4.8, spoiled | 274, 160 |
+
+In a spoiled arm the client counted a few unexpected frames, and waited 20 s before its storm. Their text was not kept. The same counts were reproduced by pausing the home: the client learns epochs only from acknowledgements, so it sent cursors with none, and rightly got `bad_cursor`.
+
+**The default stays.** Compiling eagerly makes no first storm shorter. It compiles only for classes that have been used, and it leaves methods in the interpreter while they queue. The late nice gains 6 to 17%, but a replica whose first load comes after that moment would be the one that failed the soak.

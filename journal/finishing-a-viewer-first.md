@@ -44,4 +44,27 @@ In one run of ca4a2ab9, 13 replicas of 40 died. About 86 of their 147,000 viewer
 - The lobby is first in, first out, and never stops, so nobody stays in it for good.
 - The mean survivor had to hold 16,700 viewers, and a project may take about 17,700 of 20,000 files. Some may have been full.
 
-So the 86 were most likely backing off. The next steps are to record the settling seconds and refusals by reason, and to give the generator a browser's hello.
+So the 86 were most likely backing off.
+
+### The survivors were full
+
+The replicas' last metrics settled it. Fifteen of the 27 survivors had refused 25,640 viewers for want of sockets. Three others had been emptied by an earlier fault, and had room. So each retry failed about half the time, and then waited up to 10 s. The subscriptions that were behind fell by about 40% at each count: 16,399, 8,930, 5,213, 3,263, 1,950, 1,252, 775.
+
+| Option | Verdict |
+|---|---|
+| A full replica fails `/readyz` | A full region would then take no publishes |
+| The generator takes the less loaded of two replicas | Chosen. The shipped HAProxy file does that, and the generator stands in for it |
+
+A page that is given a list of addresses still chooses at random, and would meet the same tail.
+
+### Publishers behind a storm
+
+In the same run, new connections of publishers waited over 6 s for their handshakes. They shared a line with the viewers that could not be told.
+
+| Order of that line | Verdict |
+|---|---|
+| Oldest first | A publisher waits out the whole storm |
+| Newest first | The oldest may wait for ever |
+| Each in turn | Chosen. A newcomer starts at once while newcomers take under half the starts. The oldest wait at most twice as long |
+
+A publisher that dials within the storm's own second is still buried in it. Only a unit test has checked this.

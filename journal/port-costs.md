@@ -135,3 +135,57 @@ over 3% of the whole, so each further change would be too small for these machin
 
 A storm also feeds itself. The longer it takes, the more live events go to those who are back, and with
 TLS those are a seventh of its cost.
+
+## The post-quantum handshake
+
+On 40 real replicas, a storm's 15 s averaged 1.52 cores of two, which suggested that the port waited for something. It did not. Second by second, the replicas used 1.8 cores for 7 s, and their hosts lost 0.2 more to other tenants. The last 4 s belonged to the ten slowest hosts.
+
+Beyond a calm replica's work, that storm cost about 1,600 µs a viewer: the port 700, the compiler 400, replay 340, and the links between columns 190. The spare processor time was 0.9 core.
+
+One profile of a warm storm, on a busy machine, with browsers' X25519MLKEM768 and a P-256 certificate:
+
+| Share of the port's threads | |
+|---|---|
+| The handshake's arithmetic | 27% |
+| `send`, live deliveries included | 27% |
+| Sealing and opening records | 12% |
+| Subscribing, starting reads and encoding events | 13% |
+| Setting up the socket, and the upgrade | 5% |
+| Tokens | 3% |
+
+The server's side of a handshake was then timed alone, in memory. The variants took turns, 1,000 times a round. Each figure is one round's mean.
+
+| | Answering the hello, µs | The rest |
+|---|---|---|
+| As shipped | 372, 325 | 35, 33 |
+| X25519 alone | 205, 194 | 29, 28 |
+| No delegated tasks | 340, 321 | 31, 30 |
+| No tickets | 354, 356 | 20, 24 |
+| Neither, and no finalizer | 387, 320 | 19, 24 |
+| No key manager, in another process | 336, 339 | 36, 29 |
+| Conscrypt 2.9, where the shipped one took 398 and 426 | 336, 312 | 165, 150 |
+
+None of those was taken. Only dropping the post-quantum exchange would show, at a tenth of a viewer's cost, and it would leave recorded traffic open to later decryption. Handshakes alone take 2 core-seconds of a storm of 5,500, so 4 s on 0.9 spare core needs all else to cost under 300 µs.
+
+In a calm profile of 11,000 viewers, `send` was 52% of the port and sealing 15%. The goal of 0.27 core from 0.35 would need two thirds of the remainder to go, and no part of it was over 5%.
+
+## What the real replicas' profiles showed
+
+Four replicas of 40 were profiled at fba52053, where the storm took 13.9 s. Their profiles named the TLS library's own functions, which the local ones had not. Neither change below has run on such hosts yet.
+
+| Find | Share | Change | Gain by itself |
+|---|---|---|---|
+| Netty compressed the certificate again for each handshake | 17% of a handshake | It is sent as it is | Answering a hello: 247, 212, 253 µs, against 289, 247, 293, in turns |
+| 660 publishers' tokens overflowed the 256 that are remembered | 5.4% of the calm port | A publisher's connection keeps its own | A test shows that the check is skipped. It was not timed |
+
+The first spares only clients that offer zlib, as the generator does. A larger table of tokens was not chosen, since it could fill a small heap.
+
+Sealing was 18% of the calm port, and the cipher itself under 3%. The rest looks like cache misses along the library's pointers. So huge pages for `malloc` were tried again, with `glibc.malloc.top_pad` raised so that they are really used. Two replicas with 8,000 viewers each ran side by side, and swapped cores five times a second.
+
+| `GLIBC_TUNABLES`, with `hugetlb=1` | The process's cores | The port's | Memory, MiB |
+|---|---|---|---|
+| `top_pad` of 64 MiB | −5%, −8% | −5%, −3% | +111, +111 |
+| 16 MiB, and `arena_max=4` | −4%, −4% | −2%, −2% | −44, −24 |
+| 64 MiB, and `arena_max=4` | −1%, −3%, −4% | −3%, −2%, 0 | −5, −7, +18 |
+
+None is shipped. The first could pass a small container's limit. With few arenas, the port would share locks with threads of low priority, and that was not soaked.
