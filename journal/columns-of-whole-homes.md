@@ -35,14 +35,16 @@ Uneven homes load columns unevenly, in disk and in a storm's reads. That was the
 
 ## On real machines
 
-One run of each on a region of 40, with fba52053. Neither lost an event.
+One run of each on a region of 40, with fba52053. None lost an event.
 
-| | 8 lanes | 1 lane |
-|---|---|---|
-| A replica's cores, calm | 0.98 | 0.72 |
-| The worst 5 s, calm | 0.67 s | 0.75 s, where one column had 17.3 |
-| Acknowledgement p50; p99 | 30; 236 ms | 22; 578 ms |
-| Publishes refused, calm | None | 9% |
-| Level after a 20 s cut | 13 s | 20 s |
+| | 8 lanes | 2 lanes | 1 lane |
+|---|---|---|---|
+| A replica's cores, calm | 0.98 | 0.79 | 0.72 |
+| The worst 5 s, calm | 0.67 s | 0.32 s | 0.75 s, where one column had 17.3 |
+| Acknowledgement p50; p99 | 30; 236 ms | 29; 164 ms | 22; 578 ms |
+| Publishes refused, calm | None | None | 9% |
+| Level after a 20 s cut | 13 s | 26 s | 20 s |
 
-One host had two cores stolen throughout the first run.
+The run with eight lanes came first. One host had two cores stolen throughout it, and [fresh hosts](the-data-path.md#on-real-machines) probably cost it 0.04 core. In trouble, two lanes refused 460,000 publishes and eight refused 135,000. So fewer lanes now work in a large region and are much cheaper, but they did worse under faults.
+
+The one lane's leader was not short of processor when calm: its core thread took 0.34 core, and numbering 0.09.
