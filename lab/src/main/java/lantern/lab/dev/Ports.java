@@ -13,7 +13,6 @@ public final class Ports {
   static final int MAX_REPLICAS = 49;
 
   private final int base;
-  private final FreePorts freePorts = new FreePorts();
 
   public Ports(int base) {
     this.base = base;
@@ -32,11 +31,7 @@ public final class Ports {
   }
 
   public int free() {
-    while (true) {
-      int port = freePorts.next();
-      boolean mayBeFixed = base != 0 && port >= base && port < base + 2_000;
-      if (!mayBeFixed) return port;
-    }
+    return FreePorts.reserveOutside(port -> base != 0 && port >= base && port < base + 2_000);
   }
 
   static DevException taken(int port) {
