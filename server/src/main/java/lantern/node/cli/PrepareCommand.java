@@ -85,9 +85,9 @@ final class PrepareCommand implements Callable<Void> {
   @Override
   public Void call() throws IOException, GeneralSecurityException, InterruptedException {
     writeKeys();
-    var ports = new FreePorts();
     var addresses = new ArrayList<String>();
-    while (addresses.size() < 3 * REPLICAS.size() + 2) addresses.add("127.0.0.1:" + ports.next());
+    while (addresses.size() < 3 * REPLICAS.size() + 2)
+      addresses.add("127.0.0.1:" + FreePorts.reserve());
     String text = CONFIG.formatted(addresses.toArray());
     String config = write("lantern.yaml", text);
     Config large = Config.load(Path.of(config)).with(AS_IF_LARGE);

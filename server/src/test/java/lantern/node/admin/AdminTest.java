@@ -28,6 +28,7 @@ import lantern.base.cluster.Column;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.node.net.FreePorts;
 import lantern.node.replica.ColumnReport;
 import lantern.node.replica.Controls.Change;
 import lantern.replication.health.Stall;
@@ -332,10 +333,8 @@ class AdminTest {
     return Json.read(state, ReplicaState.class).configId();
   }
 
-  private static int portOfAStoppedServer() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
+  private static int portOfAStoppedServer() {
+    return FreePorts.reserve();
   }
 
   private static List<String> metricNames(String text) {

@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +25,7 @@ import lantern.base.config.Config;
 import lantern.base.config.ConfigException;
 import lantern.base.peer.Link;
 import lantern.base.peer.Service;
+import lantern.node.net.FreePorts;
 import lantern.node.net.PeerNetwork;
 import lantern.node.net.Sockets;
 import org.junit.jupiter.api.AfterEach;
@@ -49,10 +49,7 @@ class GatewayCertificateTest {
   @BeforeEach
   void listen() throws Exception {
     assertEquals(0, Main.commandLine().execute("init", dir.toString()));
-    int port;
-    try (var free = new ServerSocket(0)) {
-      port = free.getLocalPort();
-    }
+    int port = FreePorts.reserve();
     var config = dir.resolve("lantern.yaml");
     Files.writeString(config, Files.readString(config).replace(":7400", ":" + port));
     assertEquals(0, Main.commandLine().execute("init", dir.toString()));
