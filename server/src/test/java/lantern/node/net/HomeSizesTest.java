@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -25,9 +24,7 @@ class HomeSizesTest {
   private final String text;
 
   HomeSizesTest(@TempDir Path folder) throws IOException {
-    try (var free = new ServerSocket(0)) {
-      unstated = Loopback.config(folder, 5, free.getLocalPort());
-    }
+    unstated = Loopback.config(folder, 5, FreePorts.reserve());
     file = folder.resolve("lantern.yaml");
     text = Files.readString(file);
   }

@@ -18,7 +18,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,10 +47,7 @@ class PeerNetworkTest {
 
   @BeforeEach
   void choosePorts() throws IOException {
-    try (var one = new ServerSocket(0);
-        var two = new ServerSocket(0)) {
-      config = Loopback.config(folder, one.getLocalPort(), two.getLocalPort());
-    }
+    config = Loopback.config(folder, FreePorts.reserve(), FreePorts.reserve());
   }
 
   private static void send(Loopback from, List<byte[]> datagrams) {

@@ -41,9 +41,7 @@ class ReleasesTest {
   @AutoClose private final Loopback b;
 
   ReleasesTest(@TempDir Path folder) throws IOException {
-    try (var free = new ServerSocket(0)) {
-      config = Loopback.config(folder, portOfA.getLocalPort(), free.getLocalPort());
-    }
+    config = Loopback.config(folder, portOfA.getLocalPort(), FreePorts.reserve());
     cluster = config.cluster();
     b = new Loopback(config, B, _ -> {});
     b.network.judgeReleasesBy(levels);
