@@ -67,3 +67,5 @@ A run on `53d664f1` failed. It upgraded the replicas and gateways with no failed
 A replica's last notice counts for 3 s. `lantern upgrade finish`, run in that time, said that the replica did not answer, but its order had already made the others refuse 0.5.0. An independent test met this once in two tries, and `UpgradeClusterTest` then failed on it. The command now gives its order only while every replica answers it.
 
 The second run on `53d664f1` failed too, at its last step. Two requests got `outcome_unknown` 0.5 s after the level rose, and their retries succeeded. None of 808,544 events was lost, repeated or reset. Forwarded publishes move to their own connections at that moment, which is the suspect.
+
+That was [the cause](bugs/crossed-dials-leave-publishes-in-doubt.md). A run with the fix had no failed publish in any step. It took 11 minutes on busy cores, so its last viewers, which start from the first event, met an expiry and failed it. The run now keeps events for 30 minutes.

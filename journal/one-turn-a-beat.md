@@ -42,3 +42,41 @@ The profile was flat, and its hottest lines were plain getters, so the time goes
 - **`bench/core-thread 40` on one machine of 32 cores** got about 17 from its host. The old build's acknowledgements took 2.3 s, and five runs of six timed out, so it compared nothing.
 - **Those runs showed one thing.** While commits took over 200 ms, each lane sorted all its voters on every turn. That work began just when processors were short. It now runs once in 40 ms.
 
+## On 40 real hosts
+
+Each build ran once, at the full load, with its two cores to itself. The later hosts lost more time to other tenants, and the later build has other changes too. So these are not each change's own gains.
+
+| Cores, as the mean of the 40 | `ca4a2ab9` | `fba52053` | The same, with 2 lanes | With 1 |
+|---|---|---|---|---|
+| The core thread, calm; the goal was 0.08 | 0.24 | **0.21** | 0.13 | 0.13 |
+| The same, before any publish; the goal was 0.03 | | 0.12 | | |
+| The write-ahead log | 0.05 | 0.03 | | 0.01 |
+| An acknowledgement's p50, ms, of all five homes | 25 | 30 | 29 | 22 |
+
+**The guess that turns were most of the price was wrong.** They were about an eighth. Profiles of four replicas say where the rest goes. Their samples follow the kernel's tick, which the beat may keep step with, so the shares are rough.
+
+| Of the core thread, calm | |
+|---|---|
+| Writing to neighbours, with TLS. Two thirds of its system calls' time is for single records | 27% |
+| Reading from them, with what the messages cause | 18% |
+| The relay's tick | 11% |
+| The rest of the relay, and its datagrams | 14% |
+| Consensus, publishing and health | 10% |
+| Reports for the admin port, which the run polled | 4% |
+
+So the price is for packets, and their number follows the lanes. The next gain is fewer lanes, or fewer packets for each. A puller could send to its keepers on every second beat, and a publish could ride with the acknowledgement that goes to the same leader. Neither was built, and neither was [silence when idle](idle-lanes.md).
+
+## A lane's capacity
+
+With one lane, the region of 40 refused about two fifths of its own publishes while its leader's core thread took only 0.35 cores. A lane stores one batch for each commit, and two limits made that batch too small.
+
+| Limit | Kept up with 20 MB/s while a cycle took | Now |
+|---|---|---|
+| 1 MiB before compression | 53 ms with one lane, and 420 with eight | What should compress to 1 MiB, up to 3.5 MiB |
+| 256 KiB for a project. All requests that mix projects count as one | A quarter of that, if all requests are mixed | That much for each 10 ms of the last commit |
+
+Growing the whole batch with the commit's time was rejected. A commit that is slow because of its bytes would grow its own batches, up to the size that causes elections. Going by compression makes entries no larger than data that does not compress already did.
+
+`LaneCapacityTest` offers 10 MB/s to a lane whose fsync takes 200 ms. Of its 6,000 events, 2,300 were stored with neither change, 4,180 with the first, and all with both. Preparing the next batch during a commit was not built.
+
+The loop also used to rest in the middle of a large frame, so each part of it waited for another beat. That was found by reading, and its gain has not been measured.
