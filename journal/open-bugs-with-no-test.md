@@ -21,4 +21,3 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A fast clock under a long `retention` | It follows from the code | None has been written yet |
 | Catching up on full hosts refuses publishes; viewers stay away after many deaths | [Runs on 96 hosts](one-region-runs.md) | They take that many machines |
 | A restarted replica gets back too few viewers | [One run](outside-test-of-the-features.md) | It has not been traced |
-| Two publishes got 504 as the feature level rose | [One run of `scripts/upgrade-run`](feature-level.md), which fails on it | It has not been traced |
