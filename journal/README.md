@@ -70,6 +70,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A source for each column](a-source-for-each-column.md)
 - [One way to serve a client](one-way-to-serve.md)
 - [One beat](one-beat.md)
+- [One turn a beat](one-turn-a-beat.md)
 - [One judge of hosts](one-judge-of-hosts.md)
 - [Quiet links](quiet-links.md)
 
