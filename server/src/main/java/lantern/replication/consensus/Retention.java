@@ -147,7 +147,7 @@ public final class Retention {
     for (var each : receiptsOf(lane, nowNanos).entrySet()) {
       var region = each.getKey();
       var receipts = each.getValue();
-      if (region.equals(home) || !topology.has(region)) continue;
+      if (region.equals(home) || !topology.keeps(region, home)) continue;
       boolean isStalled = receipts.isStill(nowNanos) && lags(receipts, log, clockMillis, nowNanos);
       if (receipts.isPresent(nowNanos) && !isStalled) continue;
       var absence = absenceOf(region, recorded);
@@ -195,7 +195,7 @@ public final class Retention {
       if (!isAway || !isOverdue(receipts, absence, log, clockMillis, nowNanos)) {
         reached = Math.min(reached, has);
       }
-      boolean isUnheard = absence != null || !topology.has(each.getKey());
+      boolean isUnheard = absence != null || !topology.keeps(each.getKey(), home);
       boolean givesWay =
           !holds && isAway && (isUnheard || lags(receipts, log, clockMillis, nowNanos));
       if (!givesWay) expired = Math.min(expired, had);
