@@ -17,7 +17,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A large event makes other viewers reconnect | [250 KB to 1,100 viewers at 100 Mbit/s](crowds.md#not-solved) | It takes root, to cap the network |
 | A home of two is left with lanes of two formations | Random seed 53, at ca4a2ab9 | None has been written yet. Later builds draw another world from that seed |
 | Second copies while a replica is added | `configs` seeds 18, 20 and 21 of 50, on one build | None has been written yet |
-| A restarted gateway does not wait for a removal; a region cannot return with other lanes | Each was repeated on real processes | None has been written yet |
+| A region cannot return with other lanes | It was repeated on real processes | None has been written yet |
 | A fast clock under a long `retention` | It follows from the code | None has been written yet |
 | Catching up on full hosts refuses publishes; viewers stay away after many deaths | [Runs on 96 hosts](one-region-runs.md) | They take that many machines |
 | A restarted replica gets back too few viewers | [One run](outside-test-of-the-features.md) | It has not been traced |
