@@ -54,20 +54,32 @@ public final class InForceFile {
     return textOf(config).getBytes(UTF_8);
   }
 
-  /** The file, less whatever it would delete under any of these records. */
+  /**
+   * The file, less whatever it would delete under any of these records. But one that has the file's
+   * residency shows that the order was given, so a replica that missed it spreads no wider list.
+   */
   public static Config inherited(List<byte[]> records, Config file) {
+    var all = records.stream().flatMap(it -> parse(it).stream()).toList();
+    var narrowed = all.stream().filter(it -> isAsNarrow(it, file)).findAny().map(Config::residency);
     var held = file;
-    for (byte[] record : records) {
-      Config theirs;
-      try {
-        theirs = ConfigReader.read(Setting.parse(Path.of("a replica's in-force.yaml"), record));
-      } catch (ConfigException ofLaterRelease) {
-        LOG.log(System.Logger.Level.WARNING, "{0}; it is passed over", ofLaterRelease.getMessage());
-        continue;
-      }
-      held = new ConfigChange(theirs, held).held();
-    }
+    for (var theirs : all)
+      held = new ConfigChange(narrowed.map(theirs::with).orElse(theirs), held).held();
     return held;
+  }
+
+  private static boolean isAsNarrow(Config record, Config file) {
+    return file.topology().regions().stream().allMatch(record.topology()::has)
+        && new ResidencyChange(record.topology(), file.topology()).deletions().isEmpty();
+  }
+
+  private static Optional<Config> parse(byte[] record) {
+    try {
+      var name = Path.of("a replica's in-force.yaml");
+      return Optional.of(ConfigReader.read(Setting.parse(name, record)));
+    } catch (ConfigException ofLaterRelease) {
+      LOG.log(System.Logger.Level.WARNING, "{0}; it is passed over", ofLaterRelease.getMessage());
+      return Optional.empty();
+    }
   }
 
   /** Call it only once the folder is known to be this process's own. It writes only news. */
