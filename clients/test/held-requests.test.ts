@@ -55,7 +55,7 @@ describe('an event that was given up is not stored after a later one', { concurr
       const { events } = await (
         await fetch(`${replica}/v1/history?topic=${topic}&cursor=0`)
       ).json();
-      deepEqual(events, [{ seq: 1, data: 2 }]);
+      deepEqual(events, [{ seq: 1, data: 2, time: events[0]?.time }]);
     });
   }
 });
