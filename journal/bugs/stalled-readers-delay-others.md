@@ -22,6 +22,8 @@ Later, at a load average of 60 to 120, `pressure` and `pressure-tls` ran on seed
 
 After buffers were [fitted to the heap](small-heap-oom.md), `pressure` held on seed 6303. On 5202 it broke `undisturbed` once: beside half-sent first requests, a new subscriber waited 2.1 s while the machine stalled for 0.7.
 
+Before 0.6.0, `pressure` ran three times on seed 6303, on four cores of a busy machine. No listed break was beside stalled readers or half-sent requests, though a few answers took up to 1.7 s while the machine stalled. The first run found [another bug](unread-pages-refuse-a-colleague.md). In the other two, bystanders' publishes got 429 beside the flood of one topic.
+
 **Test.** Only the audit.
 
 **Cost.** Once the spill file has caught up, the last of 1,000 waiting readers on a thread goes on about 0.3 s later.

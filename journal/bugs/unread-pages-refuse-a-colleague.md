@@ -6,6 +6,6 @@
 
 **Fix.** Between owners who share a user or a project, only the other half counts.
 
-**Test.** `HeldPagesTest`.
+**Test.** `HeldPagesTest`. Of two more audits, one had no refused read. The other, at a load average of 160, had nine, which were not traced. A colleague's second page is still refused while it would make it the heavier.
 
 **Cost.** None.
