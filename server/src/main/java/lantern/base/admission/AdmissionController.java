@@ -171,14 +171,15 @@ public final class AdmissionController {
         waiter.askedAtNanos(),
         outcomes -> {
           memory.giveBack(party, bytes);
-          line.window.noteOut(bytes);
+          line.window.noteOut(bytes, entry);
           line.noteOut(waiter, bytes, isLight);
-          measure(line, drafts, outcomes, entry);
+          measure(line, drafts, outcomes, entry, isLight);
           caller.answer(outcomes);
         });
   }
 
-  private void measure(Line line, List<Draft> drafts, List<Outcome> outcomes, Entry entry) {
+  private void measure(
+      Line line, List<Draft> drafts, List<Outcome> outcomes, Entry entry, boolean isLight) {
     long stored = 0;
     long refused = 0;
     for (int i = 0; i < outcomes.size(); i++) {
@@ -187,6 +188,7 @@ public final class AdmissionController {
     }
     long nowNanos = clock.getAsLong();
     if (stored > 0) line.window.noteStored(stored, entry, nowNanos);
+    if (stored > 0 && !isLight) line.window.noteOvertaking(entry);
     if (refused > 0) line.window.noteRefusedInside(refused, entry, nowNanos);
   }
 

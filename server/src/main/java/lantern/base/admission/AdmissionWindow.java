@@ -61,11 +61,12 @@ final class AdmissionWindow {
    *
    * @param aheadBytes what was inside by then
    */
-  record Entry(long atNanos, long aheadBytes, boolean wasCalm) {}
+  record Entry(long atNanos, long aheadBytes, boolean wasCalm, Stragglers.Ticket ticket) {}
 
   private final boolean isAbroad;
   private final Rounds rounds;
   private final Shortfall shortfall;
+  private final Stragglers stragglers = new Stragglers();
 
   // In bytes stored a nanosecond.
   private double rate;
@@ -104,6 +105,7 @@ final class AdmissionWindow {
   boolean hasRoom(long nowNanos) {
     long stuckBytes =
         shortfall.stuckBytes(insideBytes, Math.max(PATIENCE_NANOS, baseNanos), nowNanos);
+    if (!isOverloaded(nowNanos)) stuckBytes = Math.max(stuckBytes, stragglers.bytes());
     return insideBytes - stuckBytes < bytes(nowNanos);
   }
 
@@ -166,21 +168,30 @@ final class AdmissionWindow {
 
   /**
    * A far home's own door has refused these, or a queue has let them wait out their patience. Other
-   * refusals from inside are for one topic or project, and say nothing of the home.
+   * refusals from inside are for one topic, project or lane, and say nothing of the home.
    */
   void noteRefusedInside(long bytes, Entry entry, long nowNanos) {
-    if (isAbroad || nowNanos - entry.atNanos > PATIENCE_NANOS) noteRefused(bytes, nowNanos);
+    if (isAbroad || (nowNanos - entry.atNanos > PATIENCE_NANOS && !entry.ticket.isOvertaken()))
+      noteRefused(bytes, nowNanos);
   }
 
   Entry noteIn(long bytes, long nowNanos) {
     if (insideBytes == 0) shortfall.clear(nowNanos);
-    var entry = new Entry(nowNanos, insideBytes, !isOverloaded(nowNanos));
+    var entry =
+        new Entry(
+            nowNanos, insideBytes, !isOverloaded(nowNanos), stragglers.noteIn(bytes, nowNanos));
     insideBytes += bytes;
     admittedBytes += bytes;
     return entry;
   }
 
-  void noteOut(long bytes) {
+  /** It was stored in its turn, so what went in long before it waits for a slower lane. */
+  void noteOvertaking(Entry entry) {
+    stragglers.noteStored(entry.ticket);
+  }
+
+  void noteOut(long bytes, Entry entry) {
+    stragglers.noteOut(entry.ticket);
     insideBytes -= bytes;
   }
 
