@@ -52,3 +52,12 @@ The generator redialled about 7,800 publishers' connections, and gave each a req
 ## Kept values
 
 A project's share of the room for kept values counted only what the present leader had lately seen it add. After a restart, a project that had filled its share stored 191 of 200 more values. Each kept value now carries 16 bits of its project's digest, so every replica knows what each project holds. A longer memory in the leader was not built, since each election would still have erased it.
+
+## The next run on 40 real hosts
+
+That run had the changes above, other changes, and other hosts. It refused nothing when calm or in its storm. It refused 21,000 in its first 5 s (78,000 before), 39,000 while healing (18,000), and 75,000 after 13 deaths (254). Each burst came as the acknowledgements' p99 passed about 1.6 s. While healing, the figures fit one slow lane, yet up to three quarters of the region's publishes were refused. Two more changes followed, which that run did not have:
+
+| Change | By itself |
+|---|---|
+| A request that later ones have overtaken takes no window, and its refusal begins no overload | With one lane answering after 2.9 s, a model door kept out 1,682 of 5,000 requests before, and none after |
+| A shared backlog does not excuse a slow leader in a large region | Not measured. One host that was losing 1.2 to 2 cores had been found sick only once the backlog was gone |

@@ -24,6 +24,7 @@ final class HostJudge {
   private final LagEvidence lag;
   private final Streak behind = new Streak();
   private Stall cause = Stall.NONE;
+  private boolean leadsForMany;
   private long sickAtNanos;
   private long provenAtNanos;
   private long wellSinceNanos;
@@ -47,7 +48,7 @@ final class HostJudge {
   void judge(OwnFigures own, Usual usual, long nowNanos) {
     lag.note(own, usual, behind.holds(), Slowness.isStarved(own, usual), nowNanos);
     // Work waits longer on the first to start on a backlog, and on the last to finish it.
-    slowness.note(own, usual, lag.isCatchingUp(), nowNanos);
+    slowness.note(own, usual, lag.isCatchingUp() && !leadsForMany, nowNanos);
     // On a well replica, viewers that lag are a hot topic's, and would lag on any other too.
     boolean isBehind = lag.areLanesBehind() || (lag.areViewersBehind() && cause != Stall.NONE);
     var proven = own.isDiskHung() ? Stall.HUNG_DISK : slowness.proven();
@@ -63,6 +64,11 @@ final class HostJudge {
       sickAtNanos = 0;
       wellSinceNanos = nowNanos;
     }
+  }
+
+  /** No backlog excuses a slow leader in a large region, where most hosts could lead instead. */
+  void setLeadsForMany(boolean leadsForMany) {
+    this.leadsForMany = leadsForMany;
   }
 
   /** Why it is sick, through its probation too. */

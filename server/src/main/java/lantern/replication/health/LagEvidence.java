@@ -70,6 +70,7 @@ final class LagEvidence {
     long usualNanos = usual.median().lagNanos(Waits.VIEWERS);
     if (isStarved
         && usualNanos < BACKLOG_NANOS
+        && sharedNanos.getOrDefault(Waits.VIEWERS, 0L) == 0
         && own.lagNanos().get(Waits.VIEWERS) instanceof Long nanos)
       viewersNanos = Math.max(viewersNanos, LAG_WHILE_STARVED.excessNanos(nanos, usualNanos));
     long worstNanos = Math.max(0, Math.max(lanesNanos, viewersNanos));

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class HostJudgeTest {
   private final List<HealthBeat> neighbours =
       new ArrayList<>(Collections.nCopies(39, beat(State.WELL, 1, 0, waits(2))));
+  private boolean leads;
 
   @Test
   void anHeirWithTwoDutiesMayWaitFourTimesAsLong() {
@@ -42,6 +43,12 @@ class HostJudgeTest {
   @Test
   void theFirstToStartOnASharedBacklogIsNotSick() {
     assertEquals(Stall.NONE, afterWaitingWithABacklog(Set.of("lisbon")));
+  }
+
+  @Test
+  void unlessItLeadsInALargeRegion() {
+    leads = true;
+    assertEquals(Stall.PROCESSOR, afterWaitingWithABacklog(Set.of("lisbon")));
   }
 
   @Test
@@ -86,6 +93,7 @@ class HostJudgeTest {
 
   private Stall verdict(HostJudge.OwnFigures own) {
     var judge = new HostJudge(0);
+    judge.setLeadsForMany(leads);
     var usual = Usual.of(neighbours, neighbours.size());
     for (int second = 0; second < 10; second++) {
       judge.judge(own, usual, SECONDS.toNanos(second));
