@@ -61,3 +61,7 @@ That run had the changes above, other changes, and other hosts. It refused nothi
 |---|---|
 | A request that later ones have overtaken takes no window, and its refusal begins no overload | With one lane answering after 2.9 s, a model door kept out 1,682 of 5,000 requests before, and none after |
 | A shared backlog does not excuse a slow leader in a large region | Not measured. One host that was losing 1.2 to 2 cores had been found sick only once the backlog was gone |
+
+With both, 18 of 20 `overload` seeds passed, against 19 before them. The failures were well too late, as above.
+
+Three real replicas on one core each were then offered 73,000 publishes a second for 5 s, each on a new connection. Three runs of each build took turns on a quiet machine. Of a nominal 29,300 a second, 0.5.0 stored 72, 82 and 75% in time, and this build 76, 87 and 71%. Both stored the whole load afterwards. One run on a busy machine, with one core for the generator, stored nothing in or after the spike. It had no control.

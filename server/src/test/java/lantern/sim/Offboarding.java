@@ -20,7 +20,7 @@ public final class Offboarding {
   private static final int USERS = 12;
   private static final int STEPS = 30;
 
-  /** Tokens are dated after any second in which a home can form. */
+  /** All but three tokens are dated after any second in which a home can form. */
   private static final long AFTER_EPOCHS = 1_000_000_000;
 
   private Offboarding() {}
@@ -63,6 +63,8 @@ public final class Offboarding {
   private static void play(World world) {
     var revoker = new Revoker(world);
     revoker.recentBytes = world.random.nextBoolean() ? 200 : 1 << 20;
+    revoker.forgottenSecond = 2;
+    for (int user = 0; user < 3; user++) revoker.hold(token("u" + user, null, 1), world.hosts());
     var nemesis = new Nemesis(world);
     var storms = new Storms(world);
     for (int step = 1; step <= STEPS; step++) {

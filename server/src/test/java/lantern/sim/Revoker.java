@@ -35,7 +35,7 @@ public final class Revoker {
   /** Of the ports' clocks. */
   public long wallAheadMillis;
 
-  /** Every home has lost its history in or before this second. */
+  /** A token that is dated before this second may be older than every home. */
   public long forgottenSecond;
 
   private final World world;
@@ -133,7 +133,8 @@ public final class Revoker {
 
   void refused(TokenId id) {
     Judge.require(
-        id.issuedAtSeconds() < forgottenSecond || asked.stream().anyMatch(it -> voids(it, id)),
+        (id.issuedAtSeconds() > 0 && id.issuedAtSeconds() < forgottenSecond)
+            || asked.stream().anyMatch(it -> voids(it, id)),
         "only a revoked token is refused as revoked");
     world.count("revoked tokens refused");
   }
