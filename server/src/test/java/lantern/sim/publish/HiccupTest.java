@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +21,7 @@ import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Each lane and each door has the load that it has in a full region of 40. */
+/** Each lane and door has the load of a full region of 40, in events that do not compress. */
 class HiccupTest {
   private static final int DOORS = 20;
   private static final int EVENTS_PER_SECOND = 2400;
@@ -79,7 +78,8 @@ class HiccupTest {
 
   private void offer() {
     String name = world.machines.getFirst().region + "/acme/" + world.random.nextInt(256);
-    byte[] data = ByteBuffer.allocate(4000).putLong(world.random.nextLong()).array();
+    byte[] data = new byte[4000];
+    world.random.nextBytes(data);
     var draft = new Draft(Topic.parse(name).orElseThrow(), data, null, OptionalLong.empty());
     world.any(doors).publish(List.of(draft), world.time.nowNanos(), this::count);
     world.time.after(
