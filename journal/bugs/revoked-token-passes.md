@@ -26,8 +26,10 @@ A rebuilt home cannot be told from a new one. So any rule that keeps a revoked t
 
 Whether a history voids older tokens is a mark in its epoch, because only the epoch reaches every gateway together with the history. That leaves such an epoch 22 random bits beside its second, in place of 30.
 
-## A wrong guess
+## Wrong guesses
 
 Sampling the cut once a tick seemed enough. On real processes a gateway then passed two reads just after its replica returned. A read now checks the cut itself. That was not all: a replica that has just started reports a cut, so its gateway served as in one. A process that becomes ready again now waits as one that starts does.
+
+A refusal that the upgrade is unfinished seemed to prove that nothing was revoked. In `revoking` seed 6220024, a gateway in a cut believed that long after the level had risen. It now counts only outside a cut, and from a home that has never shown a notice or a count.
 
 **Tests.** `RevokingTest`, and `revoking.test.ts` on real processes.

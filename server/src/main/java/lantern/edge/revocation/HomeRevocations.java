@@ -236,7 +236,7 @@ final class HomeRevocations {
     isCurrent =
         lagNanos <= Math.min(PROOF_NANOS, nowNanos - startedNanos)
             || (hasEveryNotice && sent.isAtMost(notices, nowNanos - PROOF_NANOS))
-            || (isDated && sent.isBeforeUpgrade());
+            || (isDated && !wasCutOff && notices == 0 && sent.isBeforeUpgrade());
     if (hasHealed) triesFromNanos = nowNanos;
     boolean hasHadTime = (ridesOutCuts && wasCutOff) || nowNanos - triesFromNanos > CATCH_UP_NANOS;
     if (isCurrent) isReadable = true;

@@ -24,6 +24,7 @@ final class NoticeCount {
   private long askedNanos;
   private long asked;
   private boolean isAsking;
+  private boolean wasEverCounted;
 
   NoticeCount(Region home, Revocations all) {
     this.all = all;
@@ -57,7 +58,7 @@ final class NoticeCount {
 
   /** No home takes revocations yet. A process that has just started may say so wrongly. */
   boolean isBeforeUpgrade() {
-    return answer == Outcome.Refused.NOT_UPGRADED;
+    return answer == Outcome.Refused.NOT_UPGRADED && !wasEverCounted;
   }
 
   boolean hasFailed() {
@@ -74,6 +75,7 @@ final class NoticeCount {
     answer = outcome;
     if (outcome instanceof Outcome.WrongSeq(long head)) {
       sent = head;
+      wasEverCounted = true;
       countedNanos = all.nowNanos();
     }
   }
