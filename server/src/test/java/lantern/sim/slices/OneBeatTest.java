@@ -1,5 +1,6 @@
 package lantern.sim.slices;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -32,6 +33,22 @@ class OneBeatTest implements Watcher {
     world.runFor(ofSeconds(3));
 
     assertTrue(rounds > 100 && rounds <= 601, rounds + " rounds");
+    assertTrue(longestWaitNanos < 5_300_000, "an entry waited " + longestWaitNanos + " ns");
+  }
+
+  /** Nothing is published here, so little else would bring a turn. */
+  @Test
+  void anEntryThatMissesARoundBringsTheNextByItself() {
+    world.runFor(ofSeconds(3));
+    world.watchers.add(this);
+    for (int i = 0; i < 1000; i++) {
+      var lane = world.any(foreign).id();
+      var draft = world.author.draft(world.topicsOf(lane).getFirst());
+      world.author.publish(world.in(lane.home()).getFirst(), List.of(draft), _ -> {});
+      world.runFor(ofMillis(world.random.nextInt(20)));
+    }
+
+    assertTrue(longestWaitNanos > 1_000_000, "no entry missed a round");
     assertTrue(longestWaitNanos < 5_300_000, "an entry waited " + longestWaitNanos + " ns");
   }
 
