@@ -254,6 +254,11 @@ public final class Health implements Endpoint {
     return unexcusedNanos(id, nowNanos) <= SILENT_NANOS + graceNanos(nowNanos);
   }
 
+  /** It has been silent for so long that it will probably be given up. */
+  public boolean isFading(ReplicaId id, long nowNanos) {
+    return unexcusedNanos(id, nowNanos) > OVERDUE_NANOS + graceNanos(nowNanos);
+  }
+
   /**
    * Whether a message that a neighbour repeats, and that last came at that time, is overdue. The
    * time for which it may be queued behind bytes that are still arriving does not count, unless

@@ -43,6 +43,7 @@ public final class Duty {
   private final Streak warm = new Streak();
   private final Streak bypassed = new Streak();
   private boolean mayPullerBeUnheard;
+  private boolean mayBecomeNext;
   private Role role = Role.FOLLOWER;
   private Peer.@Nullable Rank rank;
   private long rankKnownAtNanos = Long.MIN_VALUE;
@@ -57,6 +58,14 @@ public final class Duty {
   /** While a puller may be running unheard, it takes no lane that only seems free. */
   void setPullerMayBeUnheard(boolean mayBe) {
     mayPullerBeUnheard = mayBe;
+  }
+
+  /**
+   * While all who stand before it are falling silent, it stands by too. Meeting the other regions
+   * takes a round trip, which then passes while their silence is proven.
+   */
+  void setMayBecomeNext(boolean may) {
+    mayBecomeNext = may;
   }
 
   public Role role() {
@@ -86,6 +95,7 @@ public final class Duty {
     if (rank != null && own.beats(rank)) rankKnownAtNanos = nowNanos + MAKE_KNOWN_NANOS;
     rank = own;
     boolean isNext = !peers.any(peer -> !peer.isPuller() && peer.rank().beats(own));
+    boolean standsBy = isNext || mayBecomeNext;
     var puller = peers.puller();
     boolean isBest = isNext && (puller == null || own.beats(puller.rank()));
     boolean unheardPuller = (isBest || role == Role.PULLER) && peers.bridge() != null;
@@ -95,7 +105,7 @@ public final class Duty {
     role =
         switch (role) {
           case FOLLOWER, STANDBY, READY -> {
-            if (!isBest || unheardPuller) yield isNext ? Role.STANDBY : Role.FOLLOWER;
+            if (!isBest || unheardPuller) yield standsBy ? Role.STANDBY : Role.FOLLOWER;
             if (puller == null && mayPullerBeUnheard) yield Role.STANDBY;
             if (puller == null && mayBeUnderrated(peers, nowNanos)) yield Role.STANDBY;
             if (puller == null) yield isPromisedToAnother(peers) ? Role.STANDBY : Role.PULLER;

@@ -81,6 +81,10 @@ public final class Succession {
     boolean hearsMajority = context.neighbourhood().side().isMajority();
     var rank = new Peer.Rank(hearsMajority, candidacy.fitness(), turn, context.self());
     duty.setPullerMayBeUnheard(context.neighbourhood().mayBeUnlisted(peers, nowNanos));
+    var health = context.neighbourhood().health();
+    duty.setMayBecomeNext(
+        !peers.any(
+            it -> !it.isPuller() && it.rank().beats(rank) && !health.isFading(it.id(), nowNanos)));
     duty.review(rank, peers, candidacy.hasSource(), isPulling, this::mayKeep, nowNanos);
 
     boolean isOwn = duty.claim() == Claim.PULLER;
