@@ -14,7 +14,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A few 429s when the MTU falls or hosts stall | The audit, in some runs | [Both were tried in the simulator](bugs/slow-disks-elect-nobody.md), and neither showed |
 | A padded `close_notify` drops answers | [It follows from the fix](bugs/close-notify-drops-answers.md) | The tests' TLS client is the JDK's, which pads its alerts to 35 bytes |
 | Pages time out on a replica that is short of processor time | [A storm beside busy loops](finishing-a-viewer-first.md) | It takes a starved machine, and no fix is known |
-| A large event makes other viewers reconnect | [250 KB to 1,100 viewers at 100 Mbit/s](crowds.md#not-solved) | It takes root, to cap the network |
+| Large events on many topics make viewers reconnect | Inferred from [one topic, before it was paced](crowds.md#one-large-event) | It takes root, to cap the network |
 | A home of two is left with lanes of two formations | Random seed 53, at ca4a2ab9 | None has been written yet. Later builds draw another world from that seed |
 | Second copies while a replica is added | `configs` seeds 18, 20 and 21 of 50, on one build | None has been written yet |
 | A region cannot return with other lanes | It was repeated on real processes | None has been written yet |
