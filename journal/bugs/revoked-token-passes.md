@@ -32,4 +32,8 @@ Sampling the cut once a tick seemed enough. On real processes a gateway then pas
 
 A refusal that the upgrade is unfinished seemed to prove that nothing was revoked. In `revoking` seed 6220024, a gateway in a cut believed that long after the level had risen. It now counts only outside a cut, and from a home that has never shown a notice or a count.
 
+## What is left
+
+In `revoking` seed 6230022, an open subscription was sent an event 18 s after its token's revocation. Its gateway reported the home as cut off, with an unknown lag. The promise allows that, so the simulator's new rule for an unknown lag now covers only new requests.
+
 **Tests.** `RevokingTest`, and `revoking.test.ts` on real processes.

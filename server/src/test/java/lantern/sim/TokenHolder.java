@@ -115,9 +115,11 @@ public final class TokenHolder implements Outlet {
   private void served(Topic topic) {
     uses++;
     isOut = false;
-    subscribed.add(topic);
+    boolean isNew = subscribed.add(topic);
     homesUsed.add(topic.home());
-    revoker.served(process, id, topic.home());
+    // The promise bounds an open subscription by the reported lag, and there may be none.
+    if (isNew || process.standing(topic.home()).asOfNanos().isPresent())
+      revoker.served(process, id, topic.home());
   }
 
   @Override
