@@ -40,6 +40,22 @@ A replica always refuses a request that holds more than a second's worth of a to
 
 Trying the next address would often succeed. But a refused event has already reached a region that must not have it, and a retry could carry it to another. So the event fails, and only later events move on.
 
+## Speed
+
+[The performance page](../docs/performance.md#the-client-libraries) has the figures. That run used 100,000 events of 64 B in a round. The widest gaps were Python's, with events of 400 B: its subscriber had 0.39 of TypeScript's rate, and its blocking publisher 0.42.
+
+**The publisher.** The guess was that a `concurrent.futures.Future` is slow to make. That takes only 1.7 µs. But each has many objects for the collector to walk, which took 12 to 17 µs an event, against 3 to 4 µs in the async publisher.
+
+| Option | Events a second, in three alternating rounds against a 0.5.0 replica | CPU for each |
+|---|---|---|
+| `submit`, with a future for each event | 13,274; 13,170; 14,156 | 55 to 62 µs |
+| **`publish_all`, which waits for a group of events at once** | 21,957; 25,342; 25,569 | 29 to 32 µs |
+| A lighter future of our own | Not built. It would not work with `as_completed` or `wrap_future` | |
+
+**The subscriber** takes about 25 µs an event. `websockets` and `json.loads` alone take 14 µs, which is more than TypeScript's whole 11 µs. An early return for ordinary frames saved about 2 µs, which is near the noise. The gap stays.
+
+**A failed run.** The only runs on a quiet machine gave no figures. With `publish_all` added, the benchmark used up its replica's memory for keys. It now starts a replica for each size, and sends half as many of the smallest events.
+
 ## The API files
 
 Schemas must let clients accept new fields, and such schemas would pass any traffic that gains one. So the check closes every object before it compares. A new field in the server then fails a test until the files list it.

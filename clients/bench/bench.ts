@@ -10,7 +10,7 @@ import { java, output } from '../test/programs.ts';
 import { Workload } from './workload.ts';
 
 const SHAPES = [
-  { bytes: 64, count: 100_000, window: 8_000 },
+  { bytes: 64, count: 50_000, window: 8_000 },
   { bytes: 400, count: 50_000, window: 8_000 },
   { bytes: 65_536, count: 1_000, window: 200 },
 ];
@@ -26,8 +26,7 @@ const OTHER_LANGUAGES = {
 type Heads = Map<string, number>;
 type Data = { seq: number };
 
-const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1');
-const addresses = cluster.addresses('lisbon');
+let addresses: string[];
 const timings = new Map<string, { rate: number; cpuMicros: number }[]>();
 
 function record(name: string, count: number, seconds: number, cpuSeconds: number) {
@@ -99,8 +98,11 @@ function summary(values: number[], digits: number): string {
   return `${sorted[sorted.length >> 1]} (${sorted[0]}-${sorted.at(-1)})`;
 }
 
-try {
-  for (const { bytes, count, window } of SHAPES) {
+for (const { bytes, count, window } of SHAPES) {
+  // One replica has too little memory for the keys of all the shapes.
+  const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1');
+  addresses = cluster.addresses('lisbon');
+  try {
     for (let round = 0; round < ROUNDS; round++) {
       const workload = new Workload(`lisbon/node-${bytes}-${round}`, bytes);
       const heads = await timed(`${bytes} B, TypeScript publisher`, count, () =>
@@ -119,9 +121,9 @@ try {
         record(`${bytes} B, ${what}`, count, Number(seconds), Number(cpuSeconds));
       }
     }
+  } finally {
+    await cluster.stop();
   }
-} finally {
-  await cluster.stop();
 }
 for (const [name, rounds] of timings) {
   const rate = summary(
