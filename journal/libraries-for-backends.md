@@ -42,7 +42,7 @@ Trying the next address would often succeed. But a refused event has already rea
 
 ## Speed
 
-[The performance page](../docs/performance.md#the-client-libraries) has the figures. That run used 100,000 events of 64 B in a round. The widest gaps were Python's, with events of 400 B: its subscriber had 0.39 of TypeScript's rate, and its blocking publisher 0.42.
+[The performance page](../docs/performance.md#the-client-libraries) has the current figures. In the first run, on the same busy machine, the widest gaps were Python's, with events of 400 B: its subscriber had 0.39 of TypeScript's rate, and its blocking publisher 0.42.
 
 **The publisher.** The guess was that a `concurrent.futures.Future` is slow to make. That takes only 1.7 µs. But each has many objects for the collector to walk, which took 12 to 17 µs an event, against 3 to 4 µs in the async publisher.
 
