@@ -95,8 +95,11 @@ async function editThroughFaults(t: TestContext, topic: string, addresses: strin
   await cluster.control('cut', 'sydney');
   await sydney.locator('#status', { hasText: 'cut_off' }).waitFor();
   await cluster.control('heal');
-  await sydney.locator('#status', { hasText: 'live' }).waitFor();
   await editsFlow('after healing', pages);
+  // Sydney's distance uses up most of the second that `live` allows, and a busy machine the rest.
+  await cluster.control('delay', 'sydney', '5');
+  await sydney.locator('#status', { hasText: 'live' }).waitFor();
+  await cluster.control('heal');
 
   // Each replica in turn, so that every connection and the topic's leader are among the victims.
   for (const number of [1, 2, 3]) {

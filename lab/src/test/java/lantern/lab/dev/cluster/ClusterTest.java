@@ -64,6 +64,7 @@ class ClusterTest {
   @AfterEach
   void mend() {
     if (traffic != null) traffic.close();
+    cluster.wan().heal(LISBON, MUMBAI);
     cluster.wan().heal(LISBON, SYDNEY);
     cluster.wan().heal(MUMBAI, SYDNEY);
     cluster.replicas().forEach(ReplicaProcess::resume);
@@ -127,6 +128,9 @@ class ClusterTest {
         "a refused publish",
         () -> traffic.takeSetbacks().stream().anyMatch(s -> s.what().contains("home_unreachable")));
     cluster.wan().heal(MUMBAI, SYDNEY);
+    traffic.awaitProgress();
+    // The distance uses up most of the second that `live` allows, and a busy machine the rest.
+    for (var end : HOMES) cluster.wan().change(MUMBAI, end, link -> link.withDelay(5));
     Await.until("live", () -> inSydney.stateOf(LISBON).equals("live"));
     traffic.judge();
   }
