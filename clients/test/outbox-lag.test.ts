@@ -59,7 +59,11 @@ test('boards that it had no room for count as late, until it has found them agai
     select 'lisbon/crowd/' || n, 1, '1' from generate_series(1, 100001) n`);
   await until('it is late', () => pages[0]?.state === 'lagging');
   gate.release(READ);
-  await until('it has sent all that it knows of', async () => (await rig.waiting()) === 1);
+  // One wait for all the rows would judge the machine's speed.
+  for (let left = 90_001; left > 0; left -= 10_000) {
+    await until(`${left} rows are left`, async () => (await rig.waiting()) <= left);
+  }
+  equal(await rig.waiting(), 1, 'it has sent all that it knows of');
   await rig.heartbeat();
   await rig.heartbeat();
   equal(pages[0]?.state, 'lagging');
