@@ -86,6 +86,18 @@ test('an edit that a cut leaves in doubt does not fail the next', async (t) => {
     .waitFor();
 });
 
+test('an edit whose outcome stays unknown is not called unsaved', async (t) => {
+  const page = await openBoard(t, 'lisbon/unknown');
+  const card = side(page, 'sydney').getByRole('button', { name: 'Sketch the logo' });
+  await page.route('**/v1/publish*', (route) =>
+    route.request().postData()?.includes('lisbon/unknown') ? route.abort() : route.continue(),
+  );
+
+  await card.click();
+
+  await card.getByRole('alert').getByText('May not be saved').waitFor();
+});
+
 test('a cut-off region is one problem, and the changes stay in sight', async (t) => {
   const page = await openBoard(t, 'lisbon/problems');
 

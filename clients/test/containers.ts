@@ -64,6 +64,7 @@ export class Containers {
     const closed = once(child, 'close');
     return {
       child,
+      lastWords: () => printed.slice(-2000),
       /** What it printed. It rejects unless the program succeeds. */
       async output(): Promise<string> {
         if ((await closed)[0] !== 0) throw new Error(`${words.join(' ')} failed: ${printed}`);

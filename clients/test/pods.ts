@@ -79,8 +79,10 @@ export class Pod {
     for (const probe of ['startupProbe', 'livenessProbe', 'readinessProbe']) {
       const url = this.admin + this.container[probe].httpGet.path;
       await until(`${this.host} passes its ${probe}`, async () => {
-        if (this.main.child.exitCode !== null) throw new Error(await this.main.output());
+        if (this.main.child.exitCode !== null) throw new Error(`${this.host} has ended`);
         return answers(url);
+      }).catch((cause) => {
+        throw new Error(`${cause}\nIts log ends:\n${this.main.lastWords()}`, { cause });
       });
     }
   }

@@ -9,6 +9,7 @@ import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
 import { Cluster, LAUNCHER, until } from './cluster.ts';
 import { newPage } from './console.ts';
+import { jsonCall } from './json-call.ts';
 import { RawSocket, tokenOf } from './people.ts';
 
 const REGIONS = ['eu', 'lisbon', 'sydney'];
@@ -22,13 +23,7 @@ let token: string;
 const inDev = (...names: string[]) => join(cluster.folder, 'dev', ...names);
 const gatewayOf = (region: string) => cluster.addresses(region)[1] as string;
 
-async function call(url: string, body?: unknown, bearer = token) {
-  const response = await fetch(url, {
-    headers: { authorization: `Bearer ${bearer}` },
-    ...(body !== undefined && { method: 'POST', body: JSON.stringify(body) }),
-  });
-  return { status: response.status, ...(await response.json()) };
-}
+const call = (url: string, body?: unknown, bearer = token) => jsonCall(url, bearer, body);
 
 const publish = (region: string, event: object) =>
   call(`${gatewayOf(region)}/v1/publish`, { topic: TOPIC, ...event });

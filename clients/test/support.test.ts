@@ -7,6 +7,7 @@ import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
 import { Cluster, LAUNCHER, until } from './cluster.ts';
 import { newPage, PHONE } from './console.ts';
+import { jsonCall as call } from './json-call.ts';
 import { RawSocket, tokenOf } from './people.ts';
 
 const MARKUP = '<img id=planted src=x onerror=alert(1)>&x=+?#é';
@@ -34,22 +35,12 @@ const at = (id: string) =>
 const user = (sub: string, lantern: object) => tokenOf(cluster, lantern, { sub, iat: undefined });
 const subscribe = (topic: string, cursor?: string) => ({ type: 'subscribe', topic, cursor });
 
-async function call(url: string, token: string, sent?: object) {
-  const headers = { authorization: `Bearer ${token}` };
-  const reply = await fetch(url, {
-    headers,
-    ...(sent && { method: 'POST', body: JSON.stringify(sent) }),
-  });
-  return { status: reply.status, ...(await reply.json()) };
-}
-
-const publish = (body: object, token = backend) =>
+const publish = (body: object | string, token = backend) =>
   call(`${at('lisbon-1').client}/v1/publish`, token, body);
 const admin = (path: string, query: Record<string, string>, token = staff, id = 'lisbon-1') =>
   call(`${at(id).admin}/v1/${path}?${new URLSearchParams(query)}`, token);
 
-async function store(event: object) {
-  const key = `${Math.random()}`;
+async function store(event: object, key = `${Math.random()}`) {
   await until('it is stored', async () => (await publish({ ...event, key })).status === 200);
 }
 
@@ -110,12 +101,8 @@ test('history gives the same times everywhere, searches them, and names the olde
 
   await store({ topic, reset: true });
   const exact = `{"n":9007199254740993,"x":1.10,"${'k'.repeat(60_000)}":"é"}`;
-  const body = `{"topic":"${topic}","data":${exact}}`;
-  await fetch(`${at('lisbon-1').client}/v1/publish`, {
-    method: 'POST',
-    headers: { authorization: `Bearer ${backend}` },
-    body,
-  });
+  const body = `{"topic":"${topic}","key":"exact","data":${exact}}`;
+  await until('it is stored', async () => (await publish(body)).status === 200);
   for (const cursor of ['0', 'a-1']) {
     const gone = await history('lisbon-1', `cursor=${cursor}`);
     equal(gone.status, 410);
@@ -290,7 +277,7 @@ test('usage adds up over replicas and gateways, in pages, by command and in Prom
     (id) =>
       new RawSocket(t, at(id).client, backend, ...topics.map((topic) => subscribe(topic, '0'))),
   );
-  for (const topic of [...topics, ...topics]) await publish({ topic, data: 'abc', key: 'once' });
+  for (const topic of [...topics, ...topics]) await store({ topic, data: 'abc' }, 'once');
   const page = (from: string) => admin('cluster/usage', { after: from, limit: '1' });
   await until('all is counted', async () => {
     const [first] = (await page('lisbon/usage')).projects;
