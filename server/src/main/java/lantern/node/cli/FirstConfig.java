@@ -71,6 +71,9 @@ final class FirstConfig {
       throw new IllegalArgumentException(
           "Kubernetes needs a name of up to 40 small letters, digits and dashes, a letter first");
     }
+    if (region.matches("y|n|yes|no|on|off|true|false|null")) {
+      throw new IllegalArgumentException("Helm would not read that name as text; choose another");
+    }
     String domain = parts.group(2) == null ? POD_DOMAIN : parts.group(2);
     for (int ordinal = 0; ordinal < Integer.parseInt(parts.group(1)); ordinal++) {
       String id = region + "-" + ordinal;

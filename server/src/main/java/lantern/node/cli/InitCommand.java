@@ -148,9 +148,9 @@ final class InitCommand implements Callable<Void> {
   }
 
   private Config existingConfig() {
-    if (!regions.isEmpty()) {
+    if (!regions.isEmpty() || !pods.isEmpty()) {
       throw new ConfigException(
-          dir.resolve(CONFIG) + " exists; edit it, then run this again without --region");
+          dir.resolve(CONFIG) + " exists; edit it, then run this again without --region or --pods");
     }
     return Config.load(dir.resolve(CONFIG));
   }

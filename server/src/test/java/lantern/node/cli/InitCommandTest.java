@@ -200,6 +200,7 @@ class InitCommandTest {
         dir.resolve("lantern.yaml"), read("lantern.yaml").replace("lisbon-1", "lisbon-7"));
     assertEquals(0, init());
 
+    assertEquals(1, init("--pods", "lisbon=5"), "it must not ignore the option");
     assertEquals(certificate, read("lisbon/peer-cert.pem"));
     assertFalse(Files.exists(dir.resolve("lisbon-0")));
     assertTrue(read("sydney-1/lantern.yaml").contains("lisbon-7.lisbon." + domain + ":7400"));
@@ -207,7 +208,7 @@ class InitCommandTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"lisbon", "lisbon=0", "lisbon=three", "lisbon=3,example.com", "Lis_bon=3"})
+      strings = {"lisbon", "lisbon=0", "lisbon=three", "lisbon=3,example.com", "Lis_bon=3", "no=3"})
   void podsThatKubernetesCannotNameAreRefused(String pods) {
     assertEquals(1, init("--pods", pods));
 
