@@ -44,6 +44,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Storms on two cores and 8 GiB](storms.md). **Partly gone:** its low-priority threads gave way to [shared passes](sharing-a-pass.md).
 - [A resume does not wait behind a flood](fair-replay.md). **Gone.** See [shared passes](sharing-a-pass.md).
 - [A crowd of cursors shares a pass](sharing-a-pass.md)
+- [One dictionary for a home](one-dictionary-a-home.md)
 
 ## Between regions
 
@@ -63,6 +64,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Routing a publish](routing-a-publish.md)
 - [Publish through a neighbour](publishing-through-a-neighbour.md)
 - [Live work first, and a backlog gets what is left](live-work-first.md)
+- [A region is level when its slowest lane is](the-slowest-lane.md)
+- [Standing by before the standby is given up](standing-by-early.md)
+- [Keeping a home's events in some regions](residency.md)
 
 ## Large regions
 
@@ -73,6 +77,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [One turn a beat](one-turn-a-beat.md)
 - [One judge of hosts](one-judge-of-hosts.md)
 - [Quiet links](quiet-links.md)
+- [Columns of whole homes](columns-of-whole-homes.md)
+- [The data path of a replica of 40](the-data-path.md)
 
 ## The client port and gateways
 
@@ -95,6 +101,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Finishing a viewer before starting the next](finishing-a-viewer-first.md)
 - [Watches](watches.md)
 - [Kept values](kept-values.md)
+- [Hiccups and refusals](hiccups-and-refusals.md)
 
 ## Clients and the outbox
 
@@ -108,6 +115,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Earning `live`, and knowing the user](earning-live.md)
 - [How the publishers keep order through retries](publisher-retries.md)
 - [An outbox that survives restores](outbox.md). **Partly gone:** the scrub, as its section on earning `live` tells.
+- [Libraries for backends](libraries-for-backends.md)
+- [Event streams in place of sockets, and other places where the client failed](event-streams-in-place-of-sockets.md)
 
 ## Operating
 
@@ -122,6 +131,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [What an idle replica costs](an-idle-replica.md)
 - [A replica and its floor](a-replica-and-its-floor.md)
 - [Changing a running cluster](changing-a-running-cluster.md)
+- [A Helm chart](a-helm-chart.md)
+- [Answers for support](answers-for-support.md)
 
 ## Testing and measuring
 
@@ -143,6 +154,10 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Earlier measurements](earlier-measurements.md). Releases up to 0.3.0.
 - [One region of 40, on real machines](one-region-runs.md)
 - [An outside test of the features](outside-test-of-the-features.md)
+- [Five regions of 40, on real machines](five-region-runs.md)
+- [Beside JetStream](beside-jetstream.md)
+- [Two tests that failed by chance](two-tests-that-failed-by-chance.md)
+- [An outside test of residency, support and the libraries](outside-test-of-residency.md)
 
 ## The code
 

@@ -9,3 +9,27 @@
 3. Two lanes [saved a fifth of each replica](one-region-runs.md#the-run-after-columns-of-whole-homes), but refused more. With larger batches, should new homes have two?
 
 It needs the layout `five-regions`: 300 hosts and 1,200 cores.
+
+### The result
+
+c280e7bb ran once, with eight lanes. It lost nothing in 694 million deliveries, and all 12.3 million subscriptions were level at the end. But the generator called nine of eleven phases spoiled, so the run answers none of the questions well. The figures of 0.5.0 are from other hosts, with a lighter generator.
+
+| | 0.5.0 | c280e7bb | The generator's own p99 |
+|---|---|---|---|
+| The median replica's cores | 1.05 | 0.93 | |
+| Calm, the worst 5 s | 0.47 s | 0.89 s | 1.1 s |
+| An acknowledgement: p50; p99 | 47; 111 ms | 74; 272 ms | |
+| The first 5 s; refused | 1.9 s; 33,000 | 7.3 s; 12,000 | 8.0 s |
+| The next 30 s | | 14.1 s | 10.2 s |
+| A flapping link | 0.92 s | 1.6 s | 1.5 s |
+| 99.9% of a storm is back; everyone meanwhile | 11.9; 1.1 s | 12.3; 4.9 s | 6.5 s |
+| A burst on a capped link; refused | 1.5 s; 291 | 8.1 s; 20,000 | 2.1 s |
+| Stalled readers | 0.54 s | 3.7 s | 1.2 s |
+| After a cut: pairs never cut; refused; viewers dropped | 1.9 s; 34,000; 43,000 | 2.2 s; none; 30,000 | 1.5 s |
+| Level after that cut | 27 s | Never, by the rule that no pair is again over 1 s | |
+
+### What went wrong with the run
+
+- The layout gives each load host of 4 cores 20,000 viewers. That suited the earlier generator. With heartbeats and round trips I had only tried 11,000, and did not check the larger count on a few hosts first.
+- The viewers took 38 s longer to connect than I allowed. I then timed the link faults by hand, and they all came 5 s late.
+- It took 245 core-hours, of which 110 went on starting and training the hosts. I dropped the run with two lanes, since it would have been spoiled too.

@@ -42,7 +42,24 @@ All six runs said that the generator ran out of connections, in a phase that was
 
 It needs the layout `one-region`: 96 hosts and 389 cores.
 
-[The manual](../docs/performance.md#one-region-of-40) has the table. The four runs and their set-up took 177 core-hours.
+The four runs and their set-up took 177 core-hours. Each build ran once, with `one-region.yaml`. "Newer" is ca4a2ab9.
+
+| What happens | 0.5.0 | Newer | Newer, with its cores to itself |
+|---|---|---|---|
+| Calm | 0.49 s | 0.74 s | 0.39 s |
+| A replica's cores when calm: median; busiest | 1.03; 1.22 | 1.01; 1.22 | 0.97; 1.29 |
+| An acknowledgement when calm: p50; p99 | 29; 241 ms | 27; 311 ms | 25; 179 ms |
+| The first 5 s of load; publishes refused | 3.3 s; 49,000 | 2.8 s; 78,000 | 1.1 s; 11,000 |
+| Half the viewers return: 99.9% are back after | 22.5 s | 20.1 s | 12.3 s |
+| The same, a second time | 19.0 s | 15.0 s | |
+| Three hosts are starved | 1.3 s | 1.2 s | |
+| After a 20 s cut, the backlog is gone in | 21 s | 20 s | |
+| Publishes refused meanwhile; viewers sent away | 76,000; 46,000 | 18,000; none | |
+| 13 replicas are killed; publishes refused | 7.2 s; 3,200 | 7.1 s; 250 | |
+
+- In the first two columns, the network's interrupts took half a core of each replica's two. The third run avoided that, and was shorter. In its calm and first 5 s, the generator may have added up to 0.15 and 0.3 s.
+- These viewers act as pages do, with heartbeats and post-quantum TLS. So they cost more than those of the five-region run.
+- No viewer saw a gap, a repeat or a wrong order. **But the first two runs failed their last check.** 45 s after the 13 replicas died, 2,800 and 516 of 2.7 million subscriptions had yet to catch up. Both counts were still falling.
 
 ### The answers
 
@@ -108,19 +125,8 @@ It uses the same layout, and `one-region-short.yaml` to keep the price down.
 
 Each count of lanes ran once, on fba52053 and the same hosts. The three runs and their set-up took 117 core-hours. None lost an event, and every subscription was level at the end. One host had over 2 cores stolen throughout. 0.5.0 was not run.
 
-| | 8 lanes | 2 | 1 |
-|---|---|---|---|
-| The median replica's cores, calm; the busiest's | 0.98; 1.34 | 0.79; 1.11 | 0.72; 1.05 |
-| Of that, the core thread | 0.21 | 0.13 | 0.13 |
-| Calm, the worst 5 s | 0.67 s | 0.32 s | 0.75 s |
-| An acknowledgement, calm: p50; p99 | 30; 236 ms | 29; 164 ms | 22; 578 ms |
-| Refused while calm | None | None | 254,000 |
-| Refused in the whole run | 135,000 | 461,000 | 2,032,000 |
-| The first 5 s | 2.3 s | 3.2 s | 3.3 s |
-| 99.9% of a storm is back after | 13.9 s | 11.8 s | 11.9 s |
-| Level after a 20 s cut | 13 s | 26 s | 20 s |
-| 13 die, the worst 5 s | 3.2 s | 6.7 s | 6.6 s |
+[The manual](../docs/performance.md#one-region-of-40) has the table. The core thread took 0.21 cores with 8 lanes, and 0.13 with 2 or 1.
 
-Fewer lanes save a fifth to a quarter of each replica, and columns of whole homes ended the earlier collapse. But Sydney's own home then refused far more, as its publishes all pass through one or two leaders that also serve 11,000 viewers.
+Fewer lanes save a fifth to a quarter of each replica, and columns of whole homes ended the earlier collapse. But Sydney's own home then refused far more. I guessed that its leaders' processors were full. Their samples said otherwise, and pointed to two limits on the size of a batch. Both have since been raised, but fewer lanes have not run on real hosts again.
 
 The script put Lantern on the first two cores of the four hosts that I looked at, as it should.

@@ -16,8 +16,8 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Pages time out on a replica that is short of processor time | [A storm beside busy loops](finishing-a-viewer-first.md) | It takes a starved machine, and no fix is known |
 | Large events on many topics make viewers reconnect | Inferred from [one topic, before it was paced](crowds.md#one-large-event) | It takes root, to cap the network |
 | A home of two is left with lanes of two formations | Random seed 53, at ca4a2ab9 | None has been written yet. Later builds draw another world from that seed |
-| Second copies while a replica is added | `configs` seeds 18, 20 and 21 of 50, on one build | None has been written yet |
 | A region cannot return with other lanes | It was repeated on real processes | None has been written yet |
 | A fast clock under a long `retention` | It follows from the code | None has been written yet |
 | Catching up on full hosts refuses publishes; viewers stay away after many deaths | [Runs on 96 hosts](one-region-runs.md) | They take that many machines |
-| A restarted replica gets back too few viewers | [One run](outside-test-of-the-features.md) | It has not been traced |
+| A large region refuses publishes as it starts, and in a burst | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer |
+| A flood of one topic gets others refused | The audit's `pressure` scene, in two runs | It has not been traced |
