@@ -32,7 +32,7 @@ The servers timed no acknowledgement above 5 s, where the generator saw 20.6 s. 
 | Lisbon | 1.9 | 0.6 to 0.7 | 4.7 |
 | Sydney, whose publishers stalled too | 2.3 to 2.5 | 0.3 | 4.3 |
 
-So about half of the worst p99 is the generator's, and the rest is still worse than in 0.5.0. In the storm, Oregon's viewers had a p99 of 0.8 to 1.1 s, against 0.8 to 0.9 in 0.5.0.
+So about half of the worst p99 is the generator's, and the rest is still worse than in 0.5.0. The servers agree: from 114 to 118, those of Oregon and Sydney logged a usual lag at their viewers of 1.5 to 2.1 s. In the storm, Oregon's viewers had a p99 of 0.8 to 1.1 s, against 0.8 to 0.9 in 0.5.0.
 
 ### Far processes' last tallies were lost
 
@@ -82,8 +82,8 @@ From second 25 on, replicas turned sick 25 times. In 16 cases over a core was be
 | Larger batches, `3bb0b0ac` | Not the trigger, since a batch grows only behind a queue. It may have enlarged the heirs' first batches. Sizes are not recorded |
 | Reading once a beat, `de870d64` | Nothing points to it, and nothing clears it |
 | The copy tree, `ecf09b93` | Unlikely. No link had a backlog when the trouble began |
-| Shedding sooner, `55ff7e53` | Two of the three that shed were truly starved. It may have hastened the third, which was not |
-| No excuse for leaders, `aa644f13` | It needs a shared backlog, which there was not. It probably made five leaders sick in the heal, where none shed and nothing was refused |
+| Shedding sooner, `55ff7e53` | Two of the three that shed were truly starved. It probably tipped the third, whose viewers lagged 1.7 s as it turned sick. The limit was 2.1 s before, and is now 1.3 |
+| No excuse for leaders, `aa644f13` | It needs a usual lag of over 1 s. Lisbon had none, and Sydney's leader was truly starved. It probably made five leaders sick in the heal, where none shed and nothing was refused |
 
 ## Calm acknowledgements
 
