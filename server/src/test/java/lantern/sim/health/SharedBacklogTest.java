@@ -20,8 +20,18 @@ class SharedBacklogTest {
   private final Feeds feeds = new Feeds(Settings.of(1, 5).withLanes(1)).load(FEED);
   @AutoClose private final World world = feeds.world;
   private final List<Machine> region = world.in(1);
+
+  /** It is early in line, so it copies the backlog from the puller, whose path to it is capped. */
   private final Machine last =
-      region.reversed().stream().filter(it -> HealthTest.duties(it) == 0).findFirst().orElseThrow();
+      world
+          .topology
+          .preferenceOrder(region.getFirst().region, world.topology.lanes().getFirst())
+          .stream()
+          .map(world::machine)
+          .filter(it -> HealthTest.duties(it) == 0)
+          .findFirst()
+          .orElseThrow();
+
   private final List<Machine> pullers =
       region.stream().filter(it -> !it.process.report().relay().feeds().isEmpty()).toList();
 
