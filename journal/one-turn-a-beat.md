@@ -80,3 +80,19 @@ Growing the whole batch with the commit's time was rejected. A commit that is sl
 `LaneCapacityTest` offers 10 MB/s to a lane whose fsync takes 200 ms. Of its 6,000 events, 2,300 were stored with neither change, 4,180 with the first, and all with both. Preparing the next batch during a commit was not built.
 
 The loop also used to rest in the middle of a large frame, so each part of it waited for another beat. That was found by reading, and its gain has not been measured.
+
+## Three replicas
+
+`bench/small-region` ran in turns with 0.5.0 on a quiet machine. The newer build has all the release's other changes too.
+
+| | 6e6832d5 | c280e7bb |
+|---|---|---|
+| Cores of all three; the goal was 0.5 | 1.07, 1.08, 1.15 | **1.29, 1.32, 1.36** |
+| Acknowledgement p50, ms | 10.4, 10.4, 10.6 | 8.1, 8.1, 8.4 |
+| Acknowledgement p99, ms | 17.8, 18.0, 18.3 | 15.9, 15.6, 15.6 |
+
+Skipping lanes at rest did not win back [what the beat had cost](one-beat.md#against-050). That trial put up to 6% down to workers that end a nap. The rest has not been traced.
+
+## Five regions
+
+In one run of five regions of 40, the core thread took 0.22 cores. A calm acknowledgement's p50 was 74 ms, against 47 in the run of 0.5.0. The generator spoiled that run, but the waits for beats are probably part of the rise. So whole turns have not been shown to pay for their delay. A beat of 5 ms has not been tried.
