@@ -97,6 +97,7 @@ async function editThroughFaults(t: TestContext, topic: string, addresses: strin
   await cluster.control('heal');
   await editsFlow('after healing', pages);
   // Sydney's distance uses up most of the second that `live` allows, and a busy machine the rest.
+  // The simulator's `FarViewerTest` requires `live` at the full distance.
   await cluster.control('delay', 'sydney', '5');
   await sydney.locator('#status', { hasText: 'live' }).waitFor();
   await cluster.control('heal');

@@ -130,6 +130,7 @@ class ClusterTest {
     cluster.wan().heal(MUMBAI, SYDNEY);
     traffic.awaitProgress();
     // The distance uses up most of the second that `live` allows, and a busy machine the rest.
+    // The simulator's `FarViewerTest` requires `live` at the full distance.
     for (var end : HOMES) cluster.wan().change(MUMBAI, end, link -> link.withDelay(5));
     Await.until("live", () -> inSydney.stateOf(LISBON).equals("live"));
     traffic.judge();
