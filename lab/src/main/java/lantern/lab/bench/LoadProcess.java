@@ -74,6 +74,8 @@ final class LoadProcess {
     }
     belated.forEach(this::handIn);
     channel.send(new Note.Bye());
+    // A pong that met a closed socket would reset it, and discard the tallies still to be sent.
+    channel.awaitClose();
   }
 
   /** Packing takes a while, so it is kept off the crews' threads. */
@@ -121,6 +123,6 @@ final class LoadProcess {
   private void giveUp(Throwable cause) {
     System.getLogger(LoadProcess.class.getName())
         .log(System.Logger.Level.ERROR, "crew failed", cause);
-    channel.send(new Note.Bye());
+    channel.send(new Note.Failed(cause.toString()));
   }
 }

@@ -48,7 +48,15 @@ final class LoadProcesses implements AutoCloseable {
       throws IOException, InterruptedException {
     From<?> answer = answers.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
     if (answer == null) return null;
-    if (!type.isInstance(answer.note())) throw new IOException("a generator process has died");
+    if (!type.isInstance(answer.note())) {
+      throw new IOException(
+          "the run has no verdict, since a load process on %s failed: %s"
+              .formatted(
+                  answer.worker().otherHost(),
+                  answer.note() instanceof Note.Failed(String cause)
+                      ? cause
+                      : "it spoke out of turn"));
+    }
     return new From<>(answer.worker(), type.cast(answer.note()));
   }
 
@@ -79,7 +87,7 @@ final class LoadProcesses implements AutoCloseable {
     }
   }
 
-  /** Ends with a {@link Note.Bye}, which is out of turn if the worker was lost. */
+  /** Ends with the worker's own {@link Note.Bye}, or else with a {@link Note.Failed}. */
   private void listen(NoteChannel channel) {
     try {
       for (Note note = channel.receive(); !(note instanceof Note.Bye); note = channel.receive()) {
@@ -89,11 +97,12 @@ final class LoadProcesses implements AutoCloseable {
           default -> answers.add(new From<>(channel, note));
         }
       }
+      channel.close();
+      answers.add(new From<>(channel, new Note.Bye()));
     } catch (IOException lost) {
-      System.getLogger(LoadProcesses.class.getName())
-          .log(System.Logger.Level.DEBUG, "worker lost", lost);
+      String cause = "its last tallies never came (" + lost + ")";
+      answers.add(new From<>(channel, new Note.Failed(cause)));
     }
-    answers.add(new From<>(channel, new Note.Bye()));
   }
 
   @Override

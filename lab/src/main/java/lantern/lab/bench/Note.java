@@ -24,7 +24,8 @@ import lantern.lab.bench.report.RunResult.ClockOffset;
   @Type(Note.Acknowledged.class),
   @Type(Note.Count.class),
   @Type(Note.Held.class),
-  @Type(Note.Bye.class)
+  @Type(Note.Bye.class),
+  @Type(Note.Failed.class)
 })
 sealed interface Note {
   /** The worker acts for these regions; for all, if it names none. */
@@ -52,6 +53,9 @@ sealed interface Note {
 
   record Held(List<Marks> marks) implements Note {}
 
-  /** Answered in kind, after the last tallies. */
+  /** Answered in kind, after the last tallies. The leader then closes the connection. */
   record Bye() implements Note {}
+
+  /** Fails the run whenever it comes. The leader takes a lost connection for one. */
+  record Failed(String cause) implements Note {}
 }

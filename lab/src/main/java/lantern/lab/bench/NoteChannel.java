@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ExecutorService;
@@ -27,7 +28,7 @@ final class NoteChannel implements AutoCloseable {
     this.in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
   }
 
-  /** A failure shows at the reading end. */
+  /** A failure closes the connection, so that no note arrives after one that is missing. */
   void send(Note note) {
     send(() -> note);
   }
@@ -35,11 +36,16 @@ final class NoteChannel implements AutoCloseable {
   void send(Supplier<Note> maker) {
     sender.submit(
         () -> {
-          Note note = maker.get();
-          byte[] json = JSON.writeValueAsBytes(note);
-          var framed = ByteBuffer.allocate(4 + json.length).putInt(json.length).put(json);
-          socket.getOutputStream().write(framed.array());
-          return note;
+          try {
+            Note note = maker.get();
+            byte[] json = JSON.writeValueAsBytes(note);
+            var framed = ByteBuffer.allocate(4 + json.length).putInt(json.length).put(json);
+            socket.getOutputStream().write(framed.array());
+            return note;
+          } catch (Throwable failure) {
+            socket.close();
+            throw failure;
+          }
         });
   }
 
@@ -47,6 +53,15 @@ final class NoteChannel implements AutoCloseable {
     int length = in.readInt();
     if (length < 0 || length > NOTE_MAX_BYTES) throw new IOException("not a bench process");
     return JSON.readValue(in.readNBytes(length), Note.class);
+  }
+
+  /** Discards all that comes until the other end closes. */
+  void awaitClose() throws IOException {
+    in.transferTo(OutputStream.nullOutputStream());
+  }
+
+  String otherHost() {
+    return socket.getInetAddress().getHostAddress();
   }
 
   /** Sends what waits first. */
