@@ -49,6 +49,11 @@ final class LanternOutlet implements PublisherCrew.Outlet {
   private static final long RETRY_REFUSED_FOR_MICROS = 10 * Crew.MICROS_A_SECOND;
   private static final long RETRY_UNKNOWN_FOR_MICROS = 30 * Crew.MICROS_A_SECOND;
 
+  /** A server closes a connection that makes no request in its first 10 s, or in any later 75. */
+  private static final long FIRST_GREETING_MICROS = 2 * Crew.MICROS_A_SECOND;
+
+  private static final long NEXT_GREETING_MICROS = 60 * Crew.MICROS_A_SECOND;
+
   /** An attempt that waits longer than this for a connection counts as held up. */
   private static final long HELD_UP_MICROS = 10_000;
 
@@ -72,6 +77,7 @@ final class LanternOutlet implements PublisherCrew.Outlet {
   private int dialled;
   private int unsettled;
   private long nextSweepMicros;
+  private boolean begun;
 
   /** When something was last ready to go, and no connection was free. */
   private long noneFreeAtMicros;
@@ -91,6 +97,7 @@ final class LanternOutlet implements PublisherCrew.Outlet {
 
   @Override
   public void offer(Stamp event) {
+    begun = true;
     if (unsettled >= WAITING_MAX_EVENTS) {
       crew.tally.add(Count.UNSENT, 1);
       return;
@@ -135,7 +142,9 @@ final class LanternOutlet implements PublisherCrew.Outlet {
     long patienceMicros = settings.givesUp() ? settings.giveUpMs() * 1000L : ANSWER_WITHIN_MICROS;
     for (Line line : List.copyOf(lines)) {
       boolean silent = nowMicros - line.sentMicros > patienceMicros;
-      if (silent && !line.inFlight.isEmpty()) line.channel.close();
+      if (silent && (line.greeting || !line.inFlight.isEmpty())) line.channel.close();
+      else if (!begun && nowMicros >= line.greetAtMicros && free.remove(line))
+        line.greet(nowMicros);
     }
     List<Backend> ready = crew.setting.balancer().readyOrAll(replicas);
     for (int missing = settings.connections() - lines.size(); missing > 0; missing--) {
@@ -206,6 +215,8 @@ final class LanternOutlet implements PublisherCrew.Outlet {
     private final Channel channel;
     private final ArrayDeque<Attempt> inFlight = new ArrayDeque<>();
     private long sentMicros;
+    private long greetAtMicros = crew.now() + FIRST_GREETING_MICROS;
+    private boolean greeting;
 
     Line(Backend replica) {
       this.replica = replica;
@@ -247,6 +258,16 @@ final class LanternOutlet implements PublisherCrew.Outlet {
       lines.remove(this);
       free.remove(this);
       while (!inFlight.isEmpty()) failed(inFlight.remove(), "outcome_unknown");
+    }
+
+    /** Keeps the connection open until the run begins. Any answer will do. */
+    void greet(long nowMicros) {
+      greeting = true;
+      sentMicros = nowMicros;
+      greetAtMicros = nowMicros + NEXT_GREETING_MICROS;
+      var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/homes");
+      request.headers().set(headers);
+      channel.writeAndFlush(request, channel.voidPromise());
     }
 
     void send(long nowMicros) {
@@ -293,18 +314,23 @@ final class LanternOutlet implements PublisherCrew.Outlet {
         seal = response.headers().get(SEAL_HEADER, seal);
         showSealAtMicros = nowMicros + Crew.MICROS_A_SECOND;
       }
+      if (greeting) greeting = false;
+      else settleAll(response, nowMicros);
+      if (!inFlight.isEmpty() || !HttpUtil.isKeepAlive(response)) {
+        context.close();
+      } else {
+        setFree();
+        flush(nowMicros);
+      }
+    }
+
+    private void settleAll(FullHttpResponse response, long nowMicros) throws IOException {
       try (JsonParser answer = JSON.createParser(ByteBufUtil.getBytes(response.content()))) {
         if (answer.nextToken() == JsonToken.START_ARRAY) {
           while (answer.nextToken() == JsonToken.START_OBJECT) settle(answer, 1, nowMicros);
         } else {
           settle(answer, inFlight.size(), nowMicros);
         }
-      }
-      if (!inFlight.isEmpty() || !HttpUtil.isKeepAlive(response)) {
-        context.close();
-      } else {
-        setFree();
-        flush(nowMicros);
       }
     }
 
