@@ -155,6 +155,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [One region of 40, on real machines](one-region-runs.md)
 - [An outside test of the features](outside-test-of-the-features.md)
 - [Five regions of 40, on real machines](five-region-runs.md)
+- [Reading the five-region run](reading-the-five-region-run.md)
+- [Tests that judged the machine](tests-that-judged-the-machine.md)
 - [Beside JetStream](beside-jetstream.md)
 - [Two tests that failed by chance](two-tests-that-failed-by-chance.md)
 - [An outside test of residency, support and the libraries](outside-test-of-residency.md)

@@ -12,7 +12,7 @@ It needs the layout `five-regions`: 300 hosts and 1,200 cores.
 
 ### The result
 
-c280e7bb ran once, with eight lanes. It lost nothing in 694 million deliveries, and all 12.3 million subscriptions were level at the end. But the generator called nine of eleven phases spoiled, so the run answers none of the questions well. The figures of 0.5.0 are from other hosts, with a lighter generator.
+c280e7bb ran once, with eight lanes. No loss was found in 694 million deliveries, and all 12.3 million subscriptions were level at the end. But the generator called nine of eleven phases spoiled, so the run answers none of the questions well. The figures of 0.5.0 are from other hosts, with a lighter generator.
 
 | | 0.5.0 | c280e7bb | The generator's own p99 |
 |---|---|---|---|
@@ -27,6 +27,8 @@ c280e7bb ran once, with eight lanes. It lost nothing in 694 million deliveries, 
 | Stalled readers | 0.54 s | 3.7 s | 1.2 s |
 | After a cut: pairs never cut; refused; viewers dropped | 1.9 s; 34,000; 43,000 | 2.2 s; none; 30,000 | 1.5 s |
 | Level after that cut | 27 s | Never, by the rule that no pair is again over 1 s | |
+
+The generator also [lost some processes' last tallies](bugs/bench-loses-last-tallies.md). So the storm's time is from only some viewers, and a gap or repeat after the load ended could have gone unreported. [A reading of the logs](reading-the-five-region-run.md) separates the generator's share from Lantern's. It finds the burst and the acknowledgements truly slower, and the backlog of the cut gone in 10 to 12 s.
 
 ### What went wrong with the run
 

@@ -19,5 +19,5 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A region cannot return with other lanes | It was repeated on real processes | None has been written yet |
 | A fast clock under a long `retention` | It follows from the code | None has been written yet |
 | Catching up on full hosts refuses publishes; viewers stay away after many deaths | [Runs on 96 hosts](one-region-runs.md) | They take that many machines |
-| A large region refuses publishes as it starts, and in a burst | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer |
+| A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer |
 | A flood of one topic gets others refused | The audit's `pressure` scene, in two runs | It has not been traced |
