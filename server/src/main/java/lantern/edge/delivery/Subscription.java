@@ -92,6 +92,11 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   /** The home never issued its cursor. */
   abstract void giveUpCursor(Cursor head);
 
+  /** Whether that cursor waits for {@link #judgeAhead}. */
+  boolean mayBeAhead(Cursor cursor, Cursor head) {
+    return Certainty.isAhead(cursor, head);
+  }
+
   boolean isAnswered() {
     return answered;
   }

@@ -183,7 +183,7 @@ final class Subscriptions {
     feed.subscriptions.add(subscription);
     delivery.counts.addSubscriptions(1);
     subscription.open(head);
-    if (Certainty.isAhead(at, head)) delivery.judgeLater(subscription, at);
+    if (subscription.mayBeAhead(at, head)) delivery.judgeLater(subscription, at);
   }
 
   private void remove(Subscription subscription) {

@@ -48,13 +48,24 @@ final class ValueWatch extends Subscription {
   @Override
   void open(Cursor head) {
     var held = new Cursor(epoch, seq);
-    isAhead = Certainty.isAhead(held, head);
+    isAhead = mayBeAhead(held, head);
     if (!epoch.equals(feed.epoch()) && (isAhead || epoch.equals(head.epoch()))) {
       outdated = feed.epoch();
     }
     if (isAhead || held.equals(head) || !lacksHead()) answer(new Frame.Watching(feed.topic, head));
     stir();
     if (!isCaughtUp()) startBehind(head);
+  }
+
+  /** A watcher has no reset to warn it, so it must not be sent a dead epoch's value on a guess. */
+  @Override
+  boolean mayBeAhead(Cursor cursor, Cursor head) {
+    return super.mayBeAhead(cursor, head) || mayBeLater(cursor.epoch(), head.epoch());
+  }
+
+  /** Dates cannot order two epochs of one second. */
+  private static boolean mayBeLater(Epoch one, Epoch other) {
+    return !one.equals(other) && one.second() > 0 && !other.isLikelyLaterThan(one);
   }
 
   @Override
@@ -142,7 +153,7 @@ final class ValueWatch extends Subscription {
   /** Whether that number of the feed's epoch would be news. */
   private boolean lacks(long number) {
     if (outdated != null && !feed.epoch().equals(outdated)) {
-      outdated = isAhead && epoch.isLikelyLaterThan(feed.epoch()) ? feed.epoch() : null;
+      outdated = isAhead && mayBeLater(epoch, feed.epoch()) ? feed.epoch() : null;
     }
     return epoch.equals(feed.epoch()) ? seq < number : outdated == null;
   }

@@ -139,6 +139,20 @@ final class WatchTest {
   }
 
   @Test
+  void anotherEpochOfTheSameSecondIsSentOnlyOnceTheReplicaIsKnownToBeCurrent() {
+    scene.lagMillis = 60_000L;
+    scene.topics.begin(Epoch.dated(1_800_000_000_100L, 1));
+    scene.topics.publish(TOPIC, 5);
+    var held = new Cursor(Epoch.dated(1_800_000_000_900L, 2), 1);
+    var watcher = watch(new Start.After(held), WatchPace.AT_ONCE);
+    assertEquals(List.of("watching 5", "LAGGING"), watcher.take());
+
+    scene.lagMillis = 0L;
+    scene.pass(1000);
+    assertTrue(watcher.take().contains("value 5"));
+  }
+
+  @Test
   void watchersShareOneReadButAnExpiredValueIsNotRemembered() {
     scene.topics.publish(TOPIC, 1);
     for (int i = 0; i < 100; i++) watch(new Start.Latest(), WatchPace.AT_ONCE).take();
