@@ -213,3 +213,26 @@ test('a wider list needs no order and no restart', async (t) => {
     await until('it has every event', () => dataOf(viewer).length === 3);
   }
 });
+
+test('a replica that missed the order calls no topic unused, and has no publish stored', async () => {
+  await cluster.control('kill', 'sydney-1');
+  list('lisbon');
+  await until('the others have applied it', async () =>
+    /goes on serving its copy.*done on 2 of 3/s.test(await lantern('config', 'apply')),
+  );
+  await cluster.restart('sydney-1');
+  const topic = 'eu/acme/missed';
+  await store('lisbon', 'missed', { topic, keep: '1d' });
+  const [at] = cluster.addresses('sydney');
+  const headers = { authorization: `Bearer ${token}`, 'content-type': 'application/json' };
+  await until('it says why it gives no value', async () => {
+    const answer = await fetch(`${at}/v1/value?topic=${topic}`, { headers });
+    equal(answer.status, 503);
+    return (await answer.text()).includes('residency list');
+  });
+  await until('its publish is refused', async () => {
+    const body = JSON.stringify({ topic, data: 'from Sydney' });
+    return (await fetch(`${at}/v1/publish`, { method: 'POST', headers, body })).status === 503;
+  });
+  await store('lisbon', 'next', { topic, seq: 2 });
+});

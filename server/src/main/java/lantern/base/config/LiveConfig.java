@@ -85,6 +85,11 @@ public final class LiveConfig implements Supplier<Config> {
     return inForce.config;
   }
 
+  /** Whether the last file taken bars that home here, ordered or not. Safe on any thread. */
+  public boolean isBarredByFile(Region home) {
+    return !inForce.file.residency().allows(region, home);
+  }
+
   public InForce inForce() {
     return inForce;
   }

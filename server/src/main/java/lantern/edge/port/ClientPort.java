@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lantern.base.access.Access;
 import lantern.base.access.Origins;
@@ -90,7 +91,8 @@ public final class ClientPort implements AutoCloseable {
       InstantSource wallClock,
       Path spillFile,
       BooleanSupplier diskHasRoom,
-      Meters meters) {}
+      Meters meters,
+      Predicate<Region> isBarredByFile) {}
 
   private final PortLimits limits;
   private final SealDesk seals;

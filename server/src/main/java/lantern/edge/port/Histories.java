@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import lantern.base.access.Grant;
+import lantern.base.cluster.Region;
 import lantern.base.fairness.Holdings.Owner;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Freshness;
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 record Histories(
     Topics topics,
     Freshness freshness,
+    Predicate<Region> isBarredByFile,
     TopicNames names,
     RevokedTokens revoked,
     ClientAdmission admission,
@@ -93,6 +96,7 @@ record Histories(
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
+    if (isValue) refuseIfAbandoned(topic.home());
     if (isValue) start = new Start.Newest(start, WatchPace.AT_ONCE);
     var sinceMillis = OptionalLong.empty();
     var last = query.single("last");
@@ -146,6 +150,17 @@ record Histories(
       var call = new Call(asked, read, claim, System.nanoTime(), exchange, false);
       if (asked.sinceMillis.isEmpty()) ask(call);
       else search(call, head, asked.sinceMillis.getAsLong(), found -> ask(call.from(found)));
+    }
+  }
+
+  /** A copy that has missed the order to delete it is fed no more, and a value shows no lag. */
+  private void refuseIfAbandoned(Region home) throws Refusal {
+    if (!isBarredByFile.test(home)) return;
+    Standing standing = freshness.of(home);
+    if (standing.cutOff() || standing.asOfNanos().isEmpty()) {
+      throw new Refusal(
+          ErrorCode.NOT_READY,
+          "this region is leaving that home's residency list, and does not hear it; ask a listed region");
     }
   }
 

@@ -136,7 +136,14 @@ final class Shard {
             loop,
             isForPublishers);
     this.histories =
-        new Histories(parts.topics(), parts.freshness(), names, revoked, admission, loop);
+        new Histories(
+            parts.topics(),
+            parts.freshness(),
+            parts.isBarredByFile(),
+            names,
+            revoked,
+            admission,
+            loop);
     this.delivery =
         new Delivery(
             parts.topics(),

@@ -76,7 +76,8 @@ public final class GatewayServer implements LiveConfig.Subject {
                 InstantSource.system(),
                 Path.of(System.getProperty("java.io.tmpdir"), "lantern-" + UUID.randomUUID()),
                 () -> true,
-                meters),
+                meters,
+                live::isBarredByFile),
             HeapPlan.ofThisGateway());
     admin =
         new GatewayAdmin(

@@ -124,7 +124,8 @@ public final class Server implements LiveConfig.Subject {
                 InstantSource.system(),
                 data.resolve("spill"),
                 () -> disk.room() != Room.FULL,
-                meters),
+                meters,
+                live::isBarredByFile),
             HeapPlan.ofThisReplica());
     replica.watchViewers(gateway::mostServedAsOfNanos);
     gateway.spreadViewers(replica.compareViewers(gateway::viewers));

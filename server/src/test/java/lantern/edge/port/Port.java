@@ -121,7 +121,8 @@ public final class Port implements AutoCloseable {
             () -> Instant.now().plus(clockJump),
             folder.resolve("spill"),
             () -> diskHasRoom.getAsBoolean(),
-            meters);
+            meters,
+            _ -> false);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     gateway = ClientPort.start(anyPort, parts, limits, transport);
   }

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
@@ -78,6 +79,59 @@ class ResidencyTest {
     assertInstanceOf(Outcome.Stored.class, world.publish(in(LISTED), topic));
     world.view(List.of(topic), world.in(LISTED));
     world.settle();
+  }
+
+  @Test
+  void theHomeRefusesAPublishFromAnUnlistedRegion() {
+    plan(SMALL);
+    narrowExceptIn(UNLISTED);
+    awaitWell();
+    store(in(LISTED));
+    world.runFor(ofSeconds(5));
+    assertEquals(Outcome.Refused.HOME_UNREACHABLE, world.publish(in(UNLISTED), topic));
+  }
+
+  @Test
+  void theHomeRefusesAPublishThroughAnUnlistedRegion() {
+    plan(SMALL);
+    narrowExceptIn(LISTED, UNLISTED);
+    awaitWell();
+    store(in(LISTED));
+    var heal = world.cut(world.in(HOME), world.in(LISTED));
+    world.runFor(ofSeconds(5));
+    assertEquals(Outcome.Refused.HOME_UNREACHABLE, world.publish(in(LISTED), topic));
+    heal.run();
+    store(in(LISTED));
+  }
+
+  @Test
+  void aRegionThatMissedTheOrderSaysThatItIsCutOff() {
+    plan(SMALL).settle();
+    store(in(HOME));
+    world.runFor(ofSeconds(5)).machines.forEach(Machine::kill);
+    narrowExceptIn(UNLISTED);
+    awaitWell();
+    store(in(HOME));
+    world.runFor(ofSeconds(10));
+    var standing = in(UNLISTED).process.standing(HOME);
+    assertTrue(standing.cutOff());
+    assertTrue(standing.asOfNanos().isEmpty());
+  }
+
+  @Test
+  @KnownBug("gateway-forgets-unkept-home-early")
+  void aGatewayKnowsAHomeThatItDoesNotKeepUntilItsRemovalIsOrdered() {
+    var files = new ConfigFiles(plan(SMALL));
+    var whole = files.listing(world.machines, ofMinutes(10)).with(NARROW);
+    var others = world.machines.stream().filter(it -> !it.equals(in(HOME))).toList();
+    var less = files.listing(others, ofMinutes(10));
+    var gateway = world.addGateway(UNLISTED).kill(false);
+    world.hosts().forEach(host -> files.start(host, whole));
+    world.runUntil("it is ready", () -> gateway.running().isReady());
+    world.hosts().forEach(host -> files.give(host, () -> less));
+    world.runFor(ofSeconds(10));
+    assertTrue(files.inForce(in(UNLISTED)).config().topology().has(HOME), "the replica knows it");
+    assertTrue(files.inForce(gateway).config().topology().has(HOME), "the gateway knows it");
   }
 
   @Test
