@@ -46,6 +46,10 @@ public final class Link {
     return pipe.peer();
   }
 
+  public Pipe pipe() {
+    return pipe;
+  }
+
   /** Both ends have heard each other. Messages may be sent, and clocks compared, only then. */
   public boolean isUp() {
     return clock.isKnown() && !pipe.isClosed();

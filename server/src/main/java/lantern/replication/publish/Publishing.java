@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static lantern.base.cluster.Invariants.check;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -176,11 +177,25 @@ public final class Publishing implements Endpoint {
     long deadlineNanos = Math.min(forward.deadlineNanos(), nowNanos + WRITE_WITHIN_NANOS);
     Consumer<List<Outcome>> answer =
         outcomes -> replies.add(new Due(link, new Reply(forward.id(), outcomes)));
-    if (forward.scope() != Scope.ANY_WAY) {
+    if (cameByUnlisted(link) && !drafts.stream().allMatch(Publishing::isRevocation)) {
+      answer.accept(Collections.nCopies(drafts.size(), Refused.HOME_UNREACHABLE));
+    } else if (forward.scope() != Scope.ANY_WAY) {
       accept(drafts, deadlineNanos, forward.scope(), answer, nowNanos);
     } else {
       fromAbroad.publish(drafts, deadlineNanos - WRITE_WITHIN_NANOS, nowNanos, answer);
     }
+  }
+
+  /** Whether a message came from or through a region that this home's own list excludes. */
+  private boolean cameByUnlisted(Link link) {
+    if (!(link.pipe() instanceof Tunnel tunnel)) return false;
+    for (var id : tunnel.cameBy) if (!topology.keeps(topology.regionOf(id), region)) return true;
+    return false;
+  }
+
+  /** Of the server's own topics, only revocations and presence notes are sent between regions. */
+  private static boolean isRevocation(Draft draft) {
+    return draft.topic().isHidden() && !MemberNote.isIn(draft);
   }
 
   private void accept(

@@ -29,6 +29,9 @@ final class Tunnel implements Pipe {
   /** The other end's id, or 0 until it has been heard. */
   long peerId;
 
+  /** The replicas that passed the latest packet on, and the one that sent it. */
+  List<ReplicaId> cameBy = List.of();
+
   private final ReplicaId peer;
   private final Map<TrafficClass, TunnelStream> streams = new EnumMap<>(TrafficClass.class);
   private TrafficClass sending = TrafficClass.LIGHT;

@@ -111,6 +111,7 @@ final class Tunnels {
             new Packet.Close(),
             nowNanos);
     } else if (!tunnel.isClosed()) {
+      tunnel.cameBy = back.hops();
       tunnel.receive(packet.body(), endpoint, nowNanos);
     }
   }
