@@ -1,5 +1,15 @@
 # Five regions of 40, on real machines
 
+## The same changes on one machine
+
+`bench/steady` ran in turns, on a host that other tenants disturbed. It shows no gain. The generator called the last run of 6b1ac160 spoiled.
+
+| | 0.5.0 | 6b1ac160 |
+|---|---|---|
+| A replica's cores | 1.495, 1.536, 1.395 | 1.429, 1.560, 1.350 |
+| p99, ms | 262, 160, 107 | 124, 145, 123 |
+| Refused while warming up | 54,000, 7,000, 44,000 | 22,000, none, 9,000 |
+
 ## The run after turns once a beat, and larger batches
 
 **The questions.** One region cannot answer these, since its other homes are small and its links never fail one at a time.
