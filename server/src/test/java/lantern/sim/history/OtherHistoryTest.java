@@ -215,6 +215,9 @@ class OtherHistoryTest {
     world.runFor(ofSeconds(15));
 
     assertFalse(first.process.standing(far.region).cutOff());
+    // Until now the newcomers were only waiting to be listed.
+    world.runFor(ofSeconds(15));
+    assertFalse(first.process.standing(far.region).cutOff());
   }
 
   @Test
