@@ -45,3 +45,20 @@ After both replicas were killed and started, 4,000 reads that each needed a look
 ## A rebuilt home
 
 Voiding every token older than the epoch would also void a new cluster's first tokens, and every backend's after a restore. So a revocation in any home counts in all, and a new region waits to hear a second home. A cluster of one region has no such help, and the guide says so. [Two bugs](bugs/revoked-token-after-a-start.md) came from that wait.
+
+### A token with no `iat`
+
+Such a token works again once every home that stored its revocation has lost its disks. We looked for a rule that ends this, and keeps the token that 0.5.0's manual shows: a `sub`, an `exp` and no `iat`.
+
+There is none. A cluster that is formed again on empty disks has the same config, key, order and empty folders as a new one. The token has the same bytes in both. The new cluster must take it, so the rebuilt one does.
+
+| Rule | Fate |
+|---|---|
+| A token with no `iat` is older than every marked epoch | Built, by deleting two conditions in `Revocations`. It keeps the revoked token out. But a new cluster then refuses every such token for ever, fresh ones too |
+| The same, only after `--accept-loss` or a restore | Not built. An only home is rebuilt with plain `lantern form`, since nothing can show the loss. It would also lock every such user out at the end of a disaster, until their issuer's code had changed |
+| Date the token by its `exp` | Not built. Lantern does not limit a token's life, so `exp` gives no earliest time of issue. A limit would refuse the long-lived tokens of backends |
+| Date it by its `nbf` | Not built. An `nbf` can be later than the issue, and 0.5.0's token has none |
+| Refuse such tokens once anything has been revoked | Not built. The rebuilt cluster has forgotten that too |
+| A setting that requires `iat` | Not built. Whoever would turn it on already issues an `iat`, and gains nothing |
+
+So [it is left to the operator](../docs/left-to-you.md#give-revocable-tokens-an-iat), and `lantern form` says so. `RevokingTest` plays both formations.

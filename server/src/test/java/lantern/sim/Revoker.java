@@ -131,6 +131,12 @@ public final class Revoker {
     }
   }
 
+  /** Says that every home lost every disk in that second. */
+  public void forgetAll(long second) {
+    forgottenSecond = second;
+    stored.clear();
+  }
+
   void refused(TokenId id) {
     Judge.require(
         (id.issuedAtSeconds() > 0 && id.issuedAtSeconds() < forgottenSecond)

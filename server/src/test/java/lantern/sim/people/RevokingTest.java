@@ -139,6 +139,32 @@ class RevokingTest {
     assertTrue(others.stream().allMatch(TokenHolder::hasEveryTopic));
   }
 
+  /** The two formations look alike from inside, so the operator must repeat the revocation. */
+  @Test
+  void anOnlyHomeThatIsRebuiltTakesUndatedTokensAsANewOneDoesUntilTheyAreRevokedAgain() {
+    try (var alone = new World(Settings.of(3), 1)) {
+      alone.orders.keepGiving();
+      var all = new Revoker(alone);
+      var home = alone.in(0);
+      var regions = alone.topology.regions();
+      for (long second : List.of(400, 800)) {
+        all.wallAheadMillis = second * 1000;
+        all.forgetAll(second);
+        regions.forEach(alone.judge::excuseLoss);
+        home.forEach(it -> it.wipe().wallBehindMillis = -second * 1000);
+        alone.settle().author.start(MILLISECONDS.toNanos(100));
+        var dated = all.hold(ANA, home);
+        var undated = all.hold(token("ana", null, 0), home);
+        alone.runUntil("only the undated is served", () -> dated.isOut() && undated.uses > 0);
+        assertEquals(0, dated.uses);
+
+        all.insist(home.getFirst(), Revocation.ofUser("ana", 200), regions);
+        alone.runUntil("the undated is out", undated::isOut);
+        alone.runFor(ofSeconds(2));
+      }
+    }
+  }
+
   @Test
   void aReplicaThatWasDownDuringARevocationNeverServesTheToken() {
     try (var small = World.running(Settings.of(1, 1), 1)) {
