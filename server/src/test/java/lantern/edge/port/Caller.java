@@ -38,12 +38,6 @@ final class Caller implements AutoCloseable {
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
   }
 
-  /** For one that waits in a long line. Its test's own limit ends a hang. */
-  Caller withNoTimeout() throws IOException {
-    socket.setSoTimeout(0);
-    return this;
-  }
-
   Caller write(String text) throws IOException {
     return write(text.replace('\'', '"').getBytes(UTF_8));
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import lantern.KnownBug;
 import lantern.base.access.Grant;
 import lantern.base.config.HeapPlan;
@@ -80,6 +81,16 @@ class StormTest {
     }
   }
 
+  /** Keeps to a timetable, so that a busy machine's own delays do not add up on top of it. */
+  private static Runnable oneEvery(long millis) {
+    var dueMillis = new AtomicReference<Long>();
+    return () -> {
+      long nowMillis = NANOSECONDS.toMillis(System.nanoTime());
+      long next = dueMillis.updateAndGet(last -> (last == null ? nowMillis : last) + millis);
+      sleep(Math.max(0, next - nowMillis));
+    };
+  }
+
   private static void sleep(long millis) {
     try {
       Thread.sleep(millis);
@@ -101,13 +112,12 @@ class StormTest {
   void noViewerOfAStormIsDroppedByAProcessThatIsSlowToStartEach() throws Exception {
     try (var port = new Port(ONE_CORE, Transport.best(), true);
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      port.beforeTokenCheck = () -> sleep(20);
+      port.beforeTokenCheck = oneEvery(20);
       var viewers = new ArrayList<Callable<Caller>>();
       for (int i = 0; i < 750; i++) {
         String token = "user-" + i;
         port.grants.put(token, Grant.EVERYTHING);
-        viewers.add(
-            () -> Port.viewerOn(port.connect().withNoTimeout(), "Authorization: Bearer " + token));
+        viewers.add(() -> port.viewer("Authorization: Bearer " + token));
       }
 
       var dropped =
