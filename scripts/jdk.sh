@@ -35,3 +35,9 @@ lantern: no JDK 25 found. Install one in any of these ways, or point JAVA_HOME a
 END
   exit 1
 }
+
+# For a JVM that plays a world on each core. A collection stops them all, so the heap starts large.
+# journal/cheaper-ci.md has what each option gains.
+simulator_options() {
+  echo "-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -Xms$(($(nproc) * 750))m"
+}

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +28,12 @@ public final class Mutants {
   private static final String SEEDS = System.getProperty("seeds", "1000");
   private static final String SCENARIO_FAILED = "scenario ";
 
-  /** Most rules fall to the first few seeds, so each gets only a few cores. */
-  private static final int CORES_EACH = 4;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** Most rules fall to the first few seeds, and any later seed that was begun is wasted. */
+  private static final int CORES_FOR_SEEDS = Math.min(2, CORES);
+
+  private static final int CORES_THAT_TESTS_SEE = 4;
 
   private Mutants() {}
 
@@ -36,12 +41,25 @@ public final class Mutants {
   public static void main(String[] args)
       throws IOException, InterruptedException, ExecutionException {
     var verdicts = new ArrayList<Future<Boolean>>();
-    int atOnce = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_EACH);
-    try (var pool = Executors.newFixedThreadPool(atOnce)) {
-      for (var mutant : Mutant.all(MODULE)) {
-        if (args.length == 0 || Arrays.stream(args).anyMatch(mutant.rule()::contains)) {
-          verdicts.add(pool.submit(() -> isCaught(mutant)));
-        }
+    var mutants =
+        Mutant.all(MODULE).stream()
+            .filter(it -> args.length == 0 || Arrays.stream(args).anyMatch(it.rule()::contains))
+            // A hunt through seeds can be long, so none is left for the end.
+            .sorted(Comparator.comparing(it -> !it.scenario().isEmpty()))
+            .toList();
+    var freeCores = new Semaphore(CORES);
+    try (var pool = Executors.newCachedThreadPool()) {
+      for (var mutant : mutants) {
+        freeCores.acquire(coresFor(mutant));
+        verdicts.add(
+            pool.submit(
+                () -> {
+                  try {
+                    return isCaught(mutant);
+                  } finally {
+                    freeCores.release(coresFor(mutant));
+                  }
+                }));
       }
     }
     int missed = 0;
@@ -50,12 +68,20 @@ public final class Mutants {
     System.exit(missed == 0 ? 0 : 1);
   }
 
+  private static int coresFor(Mutant mutant) {
+    return mutant.scenario().isEmpty() ? CORES_FOR_SEEDS : 1;
+  }
+
   private static boolean isCaught(Mutant mutant) throws IOException, InterruptedException {
+    long beganNanos = System.nanoTime();
     Path classes = Files.createTempDirectory(MODULE.resolve("target"), "mutant");
     mutant.compileInto(classes, CLASS_PATH);
     var finding = hunt(mutant, classes);
-    System.out.println(
-        mutant.rule() + "\n    " + finding.orElse("NOT CAUGHT (or its JVM crashed)"));
+    System.out.printf(
+        "%s (%.0f s)%n    %s%n",
+        mutant.rule(),
+        (System.nanoTime() - beganNanos) / 1e9,
+        finding.orElse("NOT CAUGHT (or its JVM crashed)"));
     return finding.isPresent();
   }
 
@@ -66,8 +92,13 @@ public final class Mutants {
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseParallelGC",
-                "-XX:ActiveProcessorCount=" + CORES_EACH,
+                "-XX:+UseSerialGC",
+                "-XX:+UseTransparentHugePages",
+                "-Xmn200m",
+                // A scenario ends before the optimizing compiler has paid for itself.
+                "-XX:TieredStopAtLevel=" + (mutant.scenario().isEmpty() ? 4 : 1),
+                "-XX:ActiveProcessorCount="
+                    + (mutant.scenario().isEmpty() ? CORES_FOR_SEEDS : CORES_THAT_TESTS_SEE),
                 "-Xmx3g",
                 "--enable-native-access=ALL-UNNAMED",
                 "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",

@@ -3,12 +3,11 @@ package lantern.sim;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -137,58 +136,45 @@ public final class Seeds {
         });
   }
 
-  /** Takes the first seed, how many to run, and the kind of world. */
+  private static LongFunction<Map<String, Long>> kindOfWorld(String[] args) {
+    return switch (args.length > 2 ? args[2] : "faults") {
+      case "faults" -> seed -> run(seed, false);
+      case "large" -> seed -> run(seed, true);
+      case "columns" -> seed -> run(seed, Settings::drawInColumns);
+      case "files" -> Seeds::runWithFileFaults;
+      case "strays" -> Seeds::runWithStrays;
+      case "configs" -> Reconfigurations::run;
+      case "residency" -> Borders::run;
+      case "rollbacks" -> Rollbacks::run;
+      case "small-disks" -> SmallDisks::run;
+      case "lasting" -> SmallDisks::runWithLastingFaults;
+      case "recovery" -> seed -> Recovery.run(seed, false);
+      case "tight" -> seed -> Recovery.run(seed, true);
+      case "overload" -> Overload::run;
+      case "revoking" -> Offboarding::run;
+      case "presence" -> Gathering::run;
+      case "spike" -> Spike::run;
+      case "strain" -> Strain.named(args[3])::figures;
+      default -> throw new IllegalArgumentException("no such kind of world: " + args[2]);
+    };
+  }
+
+  /** Takes the first seed, how many to run, and the kind of world. More may follow a {@code +}. */
   public static void main(String[] args) {
-    long first = Long.parseLong(args[0]);
-    int count = Integer.parseInt(args[1]);
-    LongFunction<Map<String, Long>> world =
-        switch (args.length > 2 ? args[2] : "faults") {
-          case "faults" -> seed -> run(seed, false);
-          case "large" -> seed -> run(seed, true);
-          case "columns" -> seed -> run(seed, Settings::drawInColumns);
-          case "files" -> Seeds::runWithFileFaults;
-          case "strays" -> Seeds::runWithStrays;
-          case "configs" -> Reconfigurations::run;
-          case "residency" -> Borders::run;
-          case "rollbacks" -> Rollbacks::run;
-          case "small-disks" -> SmallDisks::run;
-          case "lasting" -> SmallDisks::runWithLastingFaults;
-          case "recovery" -> seed -> Recovery.run(seed, false);
-          case "tight" -> seed -> Recovery.run(seed, true);
-          case "overload" -> Overload::run;
-          case "revoking" -> Offboarding::run;
-          case "presence" -> Gathering::run;
-          case "spike" -> Spike::run;
-          case "strain" -> Strain.named(args[3])::figures;
-          default -> throw new IllegalArgumentException("no such kind of world: " + args[2]);
-        };
-    int enough = Integer.getInteger("failures", 20);
-    var totals = new ConcurrentSkipListMap<String, Long>();
-    var passed = new AtomicInteger();
-    var failed = new AtomicInteger();
-    try (var pool = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      for (long next = first; next < first + count; next++) {
-        long seed = next;
-        pool.execute(
-            () -> {
-              if (failed.get() >= enough) return;
-              try {
-                world.apply(seed).forEach((what, times) -> totals.merge(what, times, Long::sum));
-                if (passed.incrementAndGet() % 500 == 0)
-                  System.out.println(passed + " passed so far");
-              } catch (AssertionError e) {
-                failed.incrementAndGet();
-                System.out.println(e.getMessage());
-                if (count == 1) e.getCause().printStackTrace(System.out);
-              } catch (RuntimeException | Error e) {
-                failed.incrementAndGet();
-                System.out.println("seed " + seed + " did not finish: " + e);
-              }
-            });
-      }
+    var ranges = new ArrayList<SeedRange>();
+    for (String name : String.join(" ", args).split(" \\+ ", -1)) {
+      String[] words = name.split(" ", -1);
+      ranges.add(
+          new SeedRange(
+              name, Long.parseLong(words[0]), Integer.parseInt(words[1]), kindOfWorld(words)));
     }
-    totals.forEach((what, times) -> System.out.printf("%,15d  %s%n", times, what));
-    System.out.println(passed + " passed, " + failed + " failed");
-    System.exit(failed.get() == 0 ? 0 : 1);
+    try (var pool = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      ranges.forEach(range -> range.playOn(pool));
+    }
+    ranges.forEach(SeedRange::printTotals);
+    ranges.forEach(
+        range ->
+            System.out.println(range.verdict() + (ranges.size() > 1 ? ": " + range.name : "")));
+    System.exit(ranges.stream().allMatch(SeedRange::hasPassed) ? 0 : 1);
   }
 }
