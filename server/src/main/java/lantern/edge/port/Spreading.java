@@ -22,6 +22,12 @@ final class Spreading {
   /** Its count may stand still at first only because a fuller replica's viewers are arriving. */
   private static final int TRIES = 4;
 
+  /**
+   * A surplus under this part of the mean does no harm, and few balancers find the emptier replicas
+   * then. So it goes slowly, and only while hardly any viewers arrive in its place.
+   */
+  private static final int SLIGHT_PART_OF_MEAN = 10;
+
   private int calmSeconds;
   private int triesLeft;
   private long viewersInTrouble;
@@ -47,16 +53,18 @@ final class Spreading {
       triesLeft = 0;
       return 0;
     }
+    boolean isSlight = surplus < mean.getAsLong() / SLIGHT_PART_OF_MEAN;
     if ((calmSeconds - CALM_SECONDS) % REVIEW_SECONDS == 0) {
-      if (calmSeconds > CALM_SECONDS && 5 * (viewersAtReview - viewers) < sentSinceReview) {
-        triesLeft--;
+      long mustStayAway = Math.ceilDiv(sentSinceReview * (isSlight ? 4 : 1), 5);
+      if (calmSeconds > CALM_SECONDS && viewersAtReview - viewers < mustStayAway) {
+        triesLeft = isSlight ? 0 : triesLeft - 1;
         calmSeconds = 0;
         return 0;
       }
       viewersAtReview = viewers;
       sentSinceReview = 0;
     }
-    long count = Math.min(MOST_A_SECOND, Math.ceilDiv(surplus, 10));
+    long count = Math.min(MOST_A_SECOND, Math.ceilDiv(surplus, isSlight ? 50 : 10));
     sentSinceReview += count;
     return count;
   }

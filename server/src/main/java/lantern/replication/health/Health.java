@@ -385,7 +385,7 @@ public final class Health implements Endpoint {
       arrivalsPerSecond =
           ARRIVALS_PER_SECOND * neighbours.takingViewers() / (1 + neighbours.behind());
     }
-    judge.setLeadsForMany(isLarge() && placement.lanesLed() > 0);
+    judge.setLeadsForMany(isLarge() && placement.lanesLed() > 0, nowNanos);
     judge.judge(own, usual, nowNanos);
     isUnready = judge.isKnownBehind(nowNanos) && neighbours.canSpareThisReplica();
     placement.tick(nowNanos);

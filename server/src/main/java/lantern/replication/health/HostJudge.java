@@ -20,11 +20,20 @@ final class HostJudge {
   /** For others who fell behind at the same moment to say so, before any of them acts. */
   private static final long ANNOUNCE_NANOS = MILLISECONDS.toNanos(200);
 
+  /**
+   * In a large region most replicas have never led, so a lane's heir is slow for seconds while it
+   * compiles. A leader must have lost this many times as much before a move is worth that.
+   */
+  private static final int LEAD_PRICE = 8;
+
+  /** An heir's own slow start proves little, and the next heir's would be as slow. */
+  private static final int NEW_LEAD_PRICE = 4 * LEAD_PRICE;
+
   private final Slowness slowness;
   private final LagEvidence lag;
   private final Streak behind = new Streak();
+  private final Streak leadsForMany = new Streak();
   private Stall cause = Stall.NONE;
-  private boolean leadsForMany;
   private long sickAtNanos;
   private long provenAtNanos;
   private long wellSinceNanos;
@@ -46,9 +55,12 @@ final class HostJudge {
       Waits waits, long runningWaitNanos, Set<String> gainsOn, int duties, boolean isDiskHung) {}
 
   void judge(OwnFigures own, Usual usual, long nowNanos) {
-    lag.note(own, usual, behind.holds(), Slowness.isStarved(own, usual), nowNanos);
+    // The lead goes before the viewers, since it may be all that makes the host slow.
+    boolean isStarved = !leadsForMany.holds() && Slowness.isStarved(own, usual);
+    lag.note(own, usual, behind.holds(), isStarved, nowNanos);
     // Work waits longer on the first to start on a backlog, and on the last to finish it.
-    slowness.note(own, usual, lag.isCatchingUp() && !leadsForMany, nowNanos);
+    boolean isExcused = lag.isCatchingUp() && !leadsForMany.holds();
+    slowness.note(own, usual, isExcused, movePrice(nowNanos), nowNanos);
     // On a well replica, viewers that lag are a hot topic's, and would lag on any other too.
     boolean isBehind = lag.areLanesBehind() || (lag.areViewersBehind() && cause != Stall.NONE);
     var proven = own.isDiskHung() ? Stall.HUNG_DISK : slowness.proven();
@@ -67,8 +79,8 @@ final class HostJudge {
   }
 
   /** No backlog excuses a slow leader in a large region, where most hosts could lead instead. */
-  void setLeadsForMany(boolean leadsForMany) {
-    this.leadsForMany = leadsForMany;
+  void setLeadsForMany(boolean leads, long nowNanos) {
+    leadsForMany.note(leads, nowNanos);
   }
 
   /** Why it is sick, through its probation too. */
@@ -93,6 +105,12 @@ final class HostJudge {
   /** Its lag is over the limit at this very moment. */
   boolean isLagging() {
     return lag.isOverLimit();
+  }
+
+  /** What moving its duties would cost, where moving a pull costs 1. */
+  private int movePrice(long nowNanos) {
+    if (!leadsForMany.holds()) return 1;
+    return leadsForMany.hasLasted(PROBATION_MIN_NANOS, nowNanos) ? LEAD_PRICE : NEW_LEAD_PRICE;
   }
 
   private void fallSick(Waits own, long nowNanos) {

@@ -29,6 +29,7 @@ final class Slowness {
    */
   private static final Limit SLOW_AMONG_QUICK = new Limit(10, MICROSECONDS.toNanos(400));
 
+  private static final long CLEAR_AMONG_QUICK_NANOS = SLOW_AMONG_QUICK.marginNanos() / 2;
   private static final long SLOW_AMONG_QUICK_FOR_NANOS = SECONDS.toNanos(3);
 
   /** A process that has just started is that slow while it compiles. */
@@ -48,7 +49,7 @@ final class Slowness {
   Slowness(long nowNanos) {
     this.slowProcessor = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
     this.slowAmongQuick =
-        new Evidence(SLOW_AMONG_QUICK.marginNanos() / 2, SLOW_AMONG_QUICK_FOR_NANOS, nowNanos);
+        new Evidence(CLEAR_AMONG_QUICK_NANOS, SLOW_AMONG_QUICK_FOR_NANOS, nowNanos);
     this.warmAtNanos = nowNanos + WARM_UP_NANOS;
     this.slowDisk = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
     this.keepingUp = new Evidence(KEEPING_UP.marginNanos() / 2, KEEP_UP_FOR_NANOS, nowNanos);
@@ -56,15 +57,21 @@ final class Slowness {
 
   /**
    * @param isExcused its waits have a cause that is no fault of the host's
+   * @param price how many times the usual proof of a slow processor it takes
    */
-  void note(HostJudge.OwnFigures own, Usual usual, boolean isExcused, long nowNanos) {
+  void note(HostJudge.OwnFigures own, Usual usual, boolean isExcused, int price, long nowNanos) {
     var waits = isExcused ? Waits.NONE : own.waits();
     long ownNanos = waits.processorNanos();
     var median = usual.median();
-    slowProcessor.note(excessNanos(ownNanos, own.duties(), usual), nowNanos);
+    long excessNanos = priced(excessNanos(ownNanos, own.duties(), usual), price);
+    slowProcessor.note(
+        usual.areSomeStrained() ? Math.min(excessNanos, STRAINED_EXCESS_NANOS) : excessNanos,
+        nowNanos);
     boolean isComparable = nowNanos >= warmAtNanos && own.duties() <= Math.max(1, usual.duties());
+    long amongQuickNanos =
+        SLOW_AMONG_QUICK.excessNanos(isComparable ? ownNanos : 0, usual.barNanos());
     slowAmongQuick.note(
-        SLOW_AMONG_QUICK.excessNanos(isComparable ? ownNanos : 0, usual.barNanos()), nowNanos);
+        priced(Math.min(amongQuickNanos, CLEAR_AMONG_QUICK_NANOS), price), nowNanos);
     slowDisk.note(SLOW_DISK.excessNanos(waits.diskNanos(), median.diskNanos()), nowNanos);
     keepingUp.note(
         -KEEPING_UP.excessNanos(own.waits().processorNanos(), median.processorNanos()), nowNanos);
@@ -90,8 +97,11 @@ final class Slowness {
    */
   private static long excessNanos(long ownNanos, int duties, Usual usual) {
     double load = usual.duties() == 0 ? 1 : Math.max(1, (double) duties / usual.duties());
-    long excessNanos =
-        SLOW_PROCESSOR.excessNanos((long) (ownNanos / load / load), usual.barNanos());
-    return usual.areSomeStrained() ? Math.min(excessNanos, STRAINED_EXCESS_NANOS) : excessNanos;
+    return SLOW_PROCESSOR.excessNanos((long) (ownNanos / load / load), usual.barNanos());
+  }
+
+  /** Proof still fades at the usual pace, so that separate hiccups do not add up. */
+  private static long priced(long excessNanos, int price) {
+    return Math.min(excessNanos, excessNanos / price);
   }
 }

@@ -38,6 +38,20 @@ class SpreadingTest {
   }
 
   @Test
+  void fewAreMovedForABalancerThatSeldomFindsTheEmptyReplica() {
+    long[] viewers = new long[40];
+    Arrays.fill(viewers, 1, 40, 10_250);
+    long moved = play(viewers, 600, _ -> emptierOfTwo(viewers));
+    assertTrue(moved < 2500, moved + " moved");
+  }
+
+  private int emptierOfTwo(long[] viewers) {
+    int one = random.nextInt(viewers.length);
+    int other = random.nextInt(viewers.length);
+    return viewers[one] < viewers[other] ? one : other;
+  }
+
+  @Test
   void viewersWhoOnlyComeBackAreSoonLeftAlone() {
     assertEquals(4 * 5 * 50, play(new long[] {9000, 0, 0}, 3600, from -> from));
   }

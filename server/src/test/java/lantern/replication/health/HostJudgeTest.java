@@ -11,11 +11,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import lantern.replication.health.HealthBeat.State;
 import org.junit.jupiter.api.Test;
 
 /** One replica of 40, whose neighbours each have one duty and wait 2 ms. */
 class HostJudgeTest {
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final List<HealthBeat> neighbours =
       new ArrayList<>(Collections.nCopies(39, beat(State.WELL, 1, 0, waits(2))));
   private boolean leads;
@@ -49,6 +52,63 @@ class HostJudgeTest {
   void unlessItLeadsInALargeRegion() {
     leads = true;
     assertEquals(Stall.PROCESSOR, afterWaitingWithABacklog(Set.of("lisbon")));
+  }
+
+  /** Each cycle of the collector makes it wait 50 ms for 2 s. */
+  @Test
+  void aLeaderKeepsItsLaneThroughEveryMarkingCycle() {
+    assertEquals(NEVER, leaderIsSickAtMillis(1, at -> at % 30_000 > 28_000 ? 50 : 2));
+  }
+
+  @Test
+  void aLeaderThatStaysSlowGoesTheSoonerTheSlowerItIs() {
+    assertTrue(leaderIsSickAtMillis(1, at -> at < 20_000 ? 2 : 50) <= 24_000);
+    assertTrue(leaderIsSickAtMillis(1, at -> at < 20_000 ? 2 : 250) <= 20_600);
+  }
+
+  /** A real heir was found sick at 161 ms. */
+  @Test
+  void anHeirKeepsItsLaneWhileItCompilesUnlessItHardlyRuns() {
+    assertEquals(NEVER, leaderIsSickAtMillis(2, at -> at < 8000 ? 161 : 2));
+    assertTrue(leaderIsSickAtMillis(2, _ -> 1000) <= 2500);
+  }
+
+  @Test
+  void aLeadersViewersStayIfLosingTheLeadMendsIt() {
+    var judge = new HostJudge(0);
+    Collections.fill(neighbours, beat(State.WELL, 1, 0, viewersLag(2, 988)));
+    judge.setLeadsForMany(true, 0);
+    for (long at = 0; at < 20_000; at += 100) {
+      boolean isLeading = judge.cause() == Stall.NONE && at < 10_000;
+      var own = isLeading ? viewersLag(161, 1678) : viewersLag(2, 988);
+      judge.setLeadsForMany(isLeading, MILLISECONDS.toNanos(at));
+      show(judge, own, 1, at);
+      assertFalse(judge.isBehind());
+    }
+  }
+
+  private long leaderIsSickAtMillis(int duties, LongUnaryOperator waitMillis) {
+    var judge = new HostJudge(0);
+    judge.setLeadsForMany(true, 0);
+    for (long at = 0; at < 300_000; at += 100) {
+      show(judge, waits(waitMillis.applyAsLong(at)), duties, at);
+      if (judge.cause() != Stall.NONE) return at;
+    }
+    return NEVER;
+  }
+
+  private void show(HostJudge judge, Waits own, int duties, long atMillis) {
+    judge.judge(
+        new HostJudge.OwnFigures(own, own.processorNanos(), Set.of(), duties, false),
+        Usual.of(neighbours, neighbours.size()),
+        MILLISECONDS.toNanos(atMillis));
+  }
+
+  private static Waits viewersLag(long processorMillis, long lagMillis) {
+    return new Waits(
+        MILLISECONDS.toNanos(processorMillis),
+        0,
+        Map.of(Waits.VIEWERS, MILLISECONDS.toNanos(lagMillis)));
   }
 
   @Test
@@ -93,7 +153,7 @@ class HostJudgeTest {
 
   private Stall verdict(HostJudge.OwnFigures own) {
     var judge = new HostJudge(0);
-    judge.setLeadsForMany(leads);
+    judge.setLeadsForMany(leads, 0);
     var usual = Usual.of(neighbours, neighbours.size());
     for (int second = 0; second < 10; second++) {
       judge.judge(own, usual, SECONDS.toNanos(second));
