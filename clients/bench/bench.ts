@@ -1,10 +1,12 @@
-// Times the three libraries against one real replica, checking every receipt and event.
-// Run it with `npm run bench`. CPU is the client's own process.
+// Times the libraries against one real replica, checking every receipt and event.
+// Run it with `npm run bench`; `LIBRARY=go` times one beside TypeScript.
+// CPU is the client's own process.
 
 import { equal } from 'node:assert/strict';
 import { once } from 'node:events';
 import { Lantern, type LanternEvent, Publisher } from 'lantern-client';
 import WebSocket from 'ws';
+import { goProgram } from '../conformance/go-program.ts';
 import { Cluster, ROOT } from '../test/cluster.ts';
 import { java, output } from '../test/programs.ts';
 import { Workload } from './workload.ts';
@@ -18,6 +20,7 @@ const SHAPES = [
 const ROUNDS = 4;
 
 const OTHER_LANGUAGES = {
+  go: async (args: string[]) => output(ROOT, await goProgram('clients/bench/go_bench.go'), args),
   java: (args: string[]) => java('clients/bench/JavaBench.java', ...args),
   python: (args: string[]) =>
     output(ROOT, 'scripts/python', ['clients/bench/python_bench.py', ...args]),
@@ -115,6 +118,7 @@ for (const { bytes, count, window } of SHAPES) {
     }
     const data = JSON.stringify(new Workload('', bytes).data(1));
     for (const [name, run] of Object.entries(OTHER_LANGUAGES)) {
+      if (!name.startsWith(process.env.LIBRARY ?? '')) continue;
       const args = [addresses[0], `lisbon/${name}-${bytes}`, count, window, ROUNDS, data];
       for (const line of (await run(args.map(String))).split('\n')) {
         const [what, seconds, cpuSeconds] = line.split(',');

@@ -14,12 +14,12 @@ import {
 import { homedir } from 'node:os';
 import { basename, join } from 'node:path';
 import { after, before, describe, test } from 'node:test';
-import { pathToFileURL } from 'node:url';
+import { fileURLToPath, pathToFileURL } from 'node:url';
 import { Cluster, ROOT } from '../test/cluster.ts';
 import { output } from '../test/programs.ts';
 import { LIBRARIES } from './libraries.ts';
 
-const SOURCES = ['clients/java', 'clients/python', '.mvn', 'pom.xml'];
+const SOURCES = ['clients/go', 'clients/java', 'clients/python', '.mvn', 'pom.xml'];
 const SECRET = 's'.repeat(32);
 const OTHER_MODULES = ['server', 'outbox', 'lab'].map((module) => `${module}/pom.xml`);
 
@@ -86,6 +86,39 @@ describe('python', only('python'), () => {
 
   test('installs from a git URL', async () => {
     await install(newProject(), `git+${gitUrl}#subdirectory=clients/python`);
+  });
+});
+
+describe('go', only('go'), () => {
+  const README = '../clients/go/README.md';
+  const DEBIAN = 'github.com/gorilla/websocket=/usr/share/gocode/src/github.com/gorilla/websocket';
+  const GO = 'go() { GOWORK=off LANTERN_GOPROXY=$GOPROXY "$0/scripts/go" "$@"; }; GOPROXY=off';
+
+  /** Runs the README's commands in a new module, which takes the WebSocket library from Debian. */
+  async function install(commands: string) {
+    const project = join(newProject(), 'app');
+    mkdirSync(project);
+    const shell = (script: string) => output(project, 'bash', ['-ec', `${GO}\n${script}`, ROOT]);
+    await shell(`go mod init app && go mod edit -replace ${DEBIAN}`);
+    const repository = fileURLToPath(gitUrl);
+    await shell(cluster.example(README, commands).replaceAll('/path/to/lantern', repository));
+    const run = (page: string, name: string) =>
+      shell(`go vet ${save(project, page, name)} && go run ${name}`);
+    match(await run(README, 'hello.go'), /^1 \{"card":7,"column":"done"\}/);
+    return (name: string) => run('guides/go.md', name);
+  }
+
+  test("installs from a module's zip, and the guide's examples run", async () => {
+    const guide = await install('from-package.sh');
+    equal(await guide('publish.go'), '1\n2\n3');
+    equal(await guide('subscribe.go'), '1 {"order":1}\n2 {"order":2}\n3 {"order":3}');
+    equal(await guide('watch.go'), '59.90');
+    process.env.LANTERN_SECRET = SECRET;
+    match(await guide('tokens.go'), /^eyJ/);
+  });
+
+  test('installs from a git URL', async () => {
+    await install('from-git.sh');
   });
 });
 

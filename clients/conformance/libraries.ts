@@ -1,5 +1,6 @@
 import { LAUNCHER, ROOT } from '../test/cluster.ts';
 import { javaCommand, output } from '../test/programs.ts';
+import { goProgram } from './go-program.ts';
 import { PUBLISHING } from './publishing.ts';
 import type { Cases } from './scene.ts';
 
@@ -29,6 +30,11 @@ const ALL: Library[] = [
       const java = javaCommand('jackson-databind', 'jackson-annotations');
       return [...java, '-XX:TieredStopAtLevel=1', 'clients/conformance/adapters/JavaAdapter.java'];
     },
+    signs: true,
+  },
+  {
+    name: 'go',
+    command: async () => [await goProgram('clients/conformance/adapters/go_adapter.go')],
     signs: true,
   },
 ];

@@ -160,7 +160,10 @@ export const SUBSCRIBING: Cases = {
   },
 
   async 'a refusal ends one subscription, and no other'({ server, open }) {
-    server.askSteps.push(refuses('forbidden'));
+    // A library may ask for its topics in any order.
+    const step: AskStep = (ask) =>
+      ask.topic === topic ? refuses('forbidden')(ask) : server.serve(ask);
+    server.askSteps.push(step, step);
     const client = open();
     const [refused, other] = [client.subscribe(topic), client.subscribe('lisbon/other', START)];
     deepEqual(await refused.outline(1), ['error forbidden']);
