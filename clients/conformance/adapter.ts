@@ -78,6 +78,10 @@ export class Client {
     return this.#send('publish', { topic, json: json?.toString(), ...options }).first();
   }
 
+  revoke(whom: object): Promise<Report> {
+    return this.#send('revoke', whom).first();
+  }
+
   /** Resolves once the library has been given every earlier command. */
   async sync(): Promise<void> {
     await this.troubles.adapter.send('close', { of: 0 }).first();

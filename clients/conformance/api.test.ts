@@ -50,6 +50,22 @@ for (const { name, command, signs } of LIBRARIES) {
       deepEqual(await client.subscribe('lisbon/other').outline(1), ['error forbidden']);
     });
 
+    await t.test('it revokes a user, and one token', async (t) => {
+      const [topic, id] = [`lisbon/${name}/revoked`, `"${name}" é`];
+      const admin = adapter.open(t, { addresses, token: tokenWith({ revoke: true }) });
+      for (const whom of [{ sub: id }, { jti: id }]) {
+        const token = signToken(secret.trim(), 3_600, { ...whom, lantern: { publish: ['*'] } });
+        const user = adapter.open(t, { addresses, token });
+        equal((await user.revoke(whom)).code, 'forbidden');
+        equal((await user.publish(topic, 1)).type, 'receipt');
+        equal((await admin.revoke(whom)).type, 'done');
+        await until(
+          'it is void',
+          async () => (await user.publish(topic, 1)).code === 'unauthorized',
+        );
+      }
+    });
+
     await t.test('a home that stays in its region needs homes', async (t) => {
       const [topic, token] = [`sydney/${name}`, tokenWith({})];
       const lost = adapter.open(t, { addresses, token });

@@ -2,6 +2,7 @@ import { LAUNCHER, ROOT } from '../test/cluster.ts';
 import { javaCommand, output } from '../test/programs.ts';
 import { goProgram } from './go-program.ts';
 import { PUBLISHING } from './publishing.ts';
+import { REVOKING } from './revoking.ts';
 import type { Cases } from './scene.ts';
 
 export interface Library {
@@ -22,7 +23,11 @@ const ALL: Library[] = [
   // The scripted server has no event streams.
   { name: 'typescript-streams', command: async () => [...TYPESCRIPT, 'streams'], cases: {} },
   { name: 'python', command: async () => PYTHON, signs: true },
-  { name: 'python-blocking', command: async () => [...PYTHON, 'blocking'], cases: PUBLISHING },
+  {
+    name: 'python-blocking',
+    command: async () => [...PYTHON, 'blocking'],
+    cases: { ...PUBLISHING, ...REVOKING },
+  },
   {
     name: 'java',
     async command() {

@@ -17,7 +17,8 @@ export interface Scene {
 
 export type Cases = Record<string, (scene: Scene) => Promise<void>>;
 
-export const TOPIC = 'lisbon/acme/board';
+export const PROJECT = 'lisbon/acme';
+export const TOPIC = `${PROJECT}/board`;
 
 /** The file that a client's token function reads. */
 export class TokenFile {

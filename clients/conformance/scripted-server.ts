@@ -5,10 +5,12 @@ import { text } from 'node:stream/consumers';
 import type { TestContext } from 'node:test';
 import { type WebSocket, WebSocketServer } from 'ws';
 import { type Draft, failure, HomeRules } from '../typescript/test/fake-home.ts';
+import { PROJECT } from './scene.ts';
 
 /** A request that came within its window. */
 export interface Post {
   address: string;
+  path: string | undefined;
   atMs: number;
   token: string | undefined;
   seal: string | undefined;
@@ -63,7 +65,7 @@ export class ScriptedServer {
   readonly postSteps: PostStep[] = [];
   readonly peers: Peer[] = [];
   readonly asks: Ask[] = [];
-  /** They answer `subscribe` and `watch`. */
+  /** They answer `subscribe` and `watch` within `PROJECT`. Topics may be asked for in any order. */
   readonly askSteps: AskStep[] = [];
   /** These close each new socket at once. */
   readonly fullAddresses = new Set<string>();
@@ -147,7 +149,8 @@ export class ScriptedServer {
     } else if (peer.streams.has(topic)) {
       peer.send({ type: 'error', topic, error: 'already_subscribed', message: '' });
     } else if (type === 'subscribe' || type === 'watch') {
-      (this.askSteps.shift() ?? (() => this.serve(ask)))(ask);
+      const step = topic.startsWith(PROJECT) ? this.askSteps.shift() : undefined;
+      (step ?? (() => this.serve(ask)))(ask);
     }
   }
 
@@ -156,6 +159,7 @@ export class ScriptedServer {
     const body = await text(request);
     const answer = await this.#decide({
       address,
+      path: request.url,
       atMs: performance.now(),
       token: headers.authorization?.replace('Bearer ', ''),
       seal: headers['lantern-seal'],
@@ -170,7 +174,7 @@ export class ScriptedServer {
   #decide(post: Post): ReturnType<PostStep> {
     if (this.refusedTokens.has(post.token)) return failure(401, 'unauthorized');
     const ofWindow = this.home.store({ ...post, drafts: [] });
-    if (!ofWindow.ok) return ofWindow;
+    if (post.path === '/v1/publish' && !ofWindow.ok) return ofWindow;
     this.posts.push(post);
     return (this.postSteps.shift() ?? this.afterPostSteps)(post);
   }

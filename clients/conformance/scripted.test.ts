@@ -4,10 +4,11 @@ import { after, before, describe, test } from 'node:test';
 import { Adapter } from './adapter.ts';
 import { LIBRARIES } from './libraries.ts';
 import { PUBLISHING } from './publishing.ts';
+import { REVOKING } from './revoking.ts';
 import { ScriptedServer } from './scripted-server.ts';
 import { SUBSCRIBING } from './subscribing.ts';
 
-for (const { name, command, cases = { ...PUBLISHING, ...SUBSCRIBING } } of LIBRARIES) {
+for (const { name, command, cases = { ...PUBLISHING, ...REVOKING, ...SUBSCRIBING } } of LIBRARIES) {
   describe(name, { concurrency: 16 }, () => {
     let program: string[];
     let adapter: Adapter;

@@ -160,10 +160,7 @@ export const SUBSCRIBING: Cases = {
   },
 
   async 'a refusal ends one subscription, and no other'({ server, open }) {
-    // A library may ask for its topics in any order.
-    const step: AskStep = (ask) =>
-      ask.topic === topic ? refuses('forbidden')(ask) : server.serve(ask);
-    server.askSteps.push(step, step);
+    server.askSteps.push(refuses('forbidden'));
     const client = open();
     const [refused, other] = [client.subscribe(topic), client.subscribe('lisbon/other', START)];
     deepEqual(await refused.outline(1), ['error forbidden']);

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.logging.LogManager;
@@ -51,6 +52,7 @@ public record JavaAdapter(JsonNode command) implements TopicListener, ValueListe
                 : subscriber.subscribe(topic, text("cursor"), listener));
       }
       case "watch" -> keep(subscriber.watch(topic, Duration.ofMillis(number("every_ms")), this));
+      case "revoke" -> revoke(publishers.get(number("client")));
       case "sign" -> {
         var token = new TokenBuilder().subject(text("sub"));
         token.subscribe(texts(command.get("subscribe"))).publish(texts(command.get("publish")));
@@ -97,6 +99,31 @@ public record JavaAdapter(JsonNode command) implements TopicListener, ValueListe
         (receipt, error) -> {
           if (error == null) report("receipt", receipt);
           else reportError("error", (LanternException) error);
+        });
+  }
+
+  private void revoke(Publisher publisher) {
+    var before = Instant.ofEpochSecond(number("before"));
+    if (command.has("jti")) call(() -> publisher.revokeToken(text("jti")));
+    else if (command.has("before")) call(() -> publisher.revokeUser(text("sub"), before));
+    else call(() -> publisher.revokeUser(text("sub")));
+  }
+
+  private interface BlockingCall {
+    void run() throws InterruptedException;
+  }
+
+  private void call(BlockingCall call) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            call.run();
+            report("done", Map.of());
+          } catch (LanternException e) {
+            reportError("error", e);
+          } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+          }
         });
   }
 

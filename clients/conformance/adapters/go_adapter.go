@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"iter"
 	"os"
 	"time"
 
@@ -17,9 +18,9 @@ type command struct {
 	Addresses, Subscribe, Publish         []string
 	Homes                                 map[string][]string
 	Topic, Cursor, Key, Writer, Keep, Sub string
-	Token, Secret                         string
+	Token, Secret, JTI                    string
 	JSON                                  *string
-	Seq                                   *int64
+	Seq, Before                           *int64
 
 	TokenFile       string        `json:"token_file"`
 	MaxPendingBytes int           `json:"max_pending_bytes"`
@@ -60,9 +61,15 @@ func (c command) obey(client *lantern.Client) {
 		if !c.IgnoreResets {
 			options = append(options, lantern.WithResets())
 		}
-		go client.Subscribe(ctx, c.Topic, c.Cursor, options...)(c.reportFrame)
+		c.loop(client.Subscribe(ctx, c.Topic, c.Cursor, options...), cancel)
 	case "watch":
-		go client.Watch(ctx, c.Topic, c.EveryMs*time.Millisecond)(c.reportFrame)
+		c.loop(client.Watch(ctx, c.Topic, c.EveryMs*time.Millisecond), cancel)
+	case "revoke":
+		whom := lantern.Revocation{Subject: c.Sub, ID: c.JTI}
+		if c.Before != nil {
+			whom.Before = time.Unix(*c.Before, 0)
+		}
+		go func() { c.reportOutcome("done", fields{}, client.Revoke(ctx, whom)) }()
 	case "sign":
 		grants := lantern.Grants{Subscribe: c.Subscribe, Publish: c.Publish}
 		token, err := lantern.MakeToken([]byte(c.Secret), lantern.Claims{Subject: c.Sub, Grants: grants})
@@ -113,6 +120,12 @@ func (c command) publish(ctx context.Context, client *lantern.Client) {
 	}
 	result := client.Submit(c.Topic, json.RawMessage(*c.JSON), options...)
 	go func() { report(result.Wait(ctx)) }()
+}
+
+func (c command) loop(frames iter.Seq2[lantern.Frame, error], cancel func()) {
+	ended := make(chan struct{})
+	closers[c.ID] = func() { cancel(); <-ended }
+	go func() { frames(c.reportFrame); close(ended) }()
 }
 
 func (c command) reportFrame(frame lantern.Frame, err error) bool {

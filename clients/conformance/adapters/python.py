@@ -4,6 +4,7 @@ import asyncio
 import json
 import sys
 from dataclasses import fields
+from datetime import UTC, datetime
 from pathlib import Path
 
 import lantern_client as lc
@@ -72,6 +73,17 @@ async def do_publish(command):
     else:
         receipt = publisher.reset(**options)
     report_item(command, "receipt", await receipt)
+
+
+async def call(command, name, **options):
+    method = getattr(clients[command["client"]][1], name)
+    await (asyncio.to_thread(method, **options) if IS_BLOCKING else method(**options))
+    report(command, "done")
+
+
+async def do_revoke(command):
+    before = datetime.fromtimestamp(command["before"], UTC) if "before" in command else None
+    await call(command, "revoke", **pick(command, "sub", "jti"), before=before)
 
 
 async def do_sign(command):

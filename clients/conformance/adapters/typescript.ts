@@ -52,6 +52,10 @@ createInterface(process.stdin).on('line', async (line) => {
           ? publisher.reset(topic, command)
           : publisher.publishJson(topic, json, command);
       report('receipt')(await receipt);
+    } else if (command.do === 'revoke' && publisher) {
+      const { sub, jti, before } = command;
+      await publisher.revoke(jti ? { jti } : { sub, before });
+      report('done')();
     } else if (command.do === 'close') {
       closable.get(command.of)?.close();
       report('closed')();

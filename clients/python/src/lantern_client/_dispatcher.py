@@ -5,10 +5,11 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from time import monotonic
 
-from ._addresses import Directory, home_of
+from ._addresses import Addresses, Directory, home_of
 from ._backlog import Backlog, Batch
 from ._drafts import Draft
 from ._errors import LanternError
+from ._orders import Order
 from ._route import Route
 from ._sender import Sender
 from ._tokens import Token, Tokens
@@ -56,6 +57,7 @@ class Dispatcher:
         self._homes: dict[str, _Home] = {}
         """Those with events pending."""
         self._requests: set[asyncio.Task[None]] = set()
+        self._orders = 0
         self._progress = asyncio.Event()
         self._lock = threading.Lock()
         """Guards the two fields below."""
@@ -73,8 +75,17 @@ class Dispatcher:
             self._added_bytes += cost
             self._inbox += drafts
 
+    async def carry_out(self, order: Order) -> None:
+        addresses = Addresses(self._settings.directory.urls_of(order.home))
+        self._orders += 1
+        try:
+            await order.carry_out(self._sender, addresses, monotonic() + self._settings.timeout)
+        finally:
+            self._orders -= 1
+            self._progress.set()
+
     async def flush(self) -> None:
-        while self._added_bytes > self._settled_bytes:
+        while self._orders or self._added_bytes > self._settled_bytes:
             self._progress.clear()
             await self._progress.wait()
 

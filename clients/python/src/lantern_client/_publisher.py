@@ -3,6 +3,7 @@ import os
 import threading
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Future
+from datetime import datetime
 from typing import Self, Unpack, cast
 from weakref import WeakSet
 
@@ -10,6 +11,7 @@ from ._dispatcher import Dispatcher
 from ._drafts import RESET, Draft, PublishOptions
 from ._errors import IncompleteError, LanternError
 from ._groups import grouped
+from ._orders import Order, revocation
 from ._publisher_base import PublisherBase
 from ._values import Receipt
 
@@ -74,6 +76,19 @@ class Publisher(PublisherBase):
         """Tells a topic's viewers to reload. It takes the next number, or any higher `seq`."""
         return self.publish(topic, RESET, **options)
 
+    def revoke(
+        self,
+        *,
+        sub: str | int | None = None,
+        jti: str | int | None = None,
+        before: datetime | None = None,
+    ) -> None:
+        """Voids a user's tokens issued `before` a time, by default now; or one token, by `jti`.
+
+        It returns once every home has stored that. After a `LanternError`, call it again later.
+        """
+        self._carry_out(revocation(sub, jti, before))
+
     def flush(self) -> None:
         """Returns when no event is pending: each has been acknowledged or has failed."""
         self._wait_for(Dispatcher.flush)
@@ -97,6 +112,14 @@ class Publisher(PublisherBase):
         with self._lock:
             self._require_open()
             (self._dispatcher or self._start()).add(drafts, cost)
+
+    def _carry_out(self, order: Order) -> None:
+        _require_may_block()
+        with self._lock:
+            self._require_open()
+            dispatcher = self._dispatcher or self._start()
+            done = asyncio.run_coroutine_threadsafe(dispatcher.carry_out(order), dispatcher.loop)
+        done.result()
 
     def _start(self) -> Dispatcher:
         self._dispatcher = Dispatcher(self._settings, asyncio.new_event_loop())

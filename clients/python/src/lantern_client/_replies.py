@@ -61,7 +61,7 @@ class Reply:
         return None
 
 
-def read_reply(response: httpx.Response, count: int) -> Reply:
+def read_reply(response: httpx.Response, count: int | None) -> Reply:
     """Only a well-formed answer is believed. Any other, such as a proxy's 502, proves nothing."""
     status, retry_after = response.status_code, _seconds(response.headers.get("retry-after", "0"))
     try:

@@ -9,7 +9,7 @@ from ._drafts import BATCH_MAX_BYTES
 from ._replies import Failure, Reply
 from ._tokens import rate_limit
 
-_TIMEOUT_S = 8
+TIMEOUT_S = 8
 """A replica answers within 5 s; the rest is for the way there and back."""
 _LONGEST_TIMEOUT_S = 60
 _SMALLEST_REQUEST_BYTES = 4_000
@@ -95,11 +95,11 @@ class Route:
         return Reply(whole=self._refusal, retry_after=left) if left > 0 else None
 
     def timeout(self, size: int) -> float:
-        return min(_LONGEST_TIMEOUT_S, _TIMEOUT_S * max(1, size / self.room_bytes))
+        return min(_LONGEST_TIMEOUT_S, TIMEOUT_S * max(1, size / self.room_bytes))
 
     def timed_out(self, size: int) -> None:
         self.room_bytes = max(_SMALLEST_REQUEST_BYTES, min(self.room_bytes, size) / 8)
 
     def answered(self, size: int, took: float) -> None:
-        fits_in_half_the_time = size * _TIMEOUT_S / 2 / max(took, 0.001)
+        fits_in_half_the_time = size * TIMEOUT_S / 2 / max(took, 0.001)
         self.room_bytes = min(BATCH_MAX_BYTES, max(self.room_bytes, fits_in_half_the_time))

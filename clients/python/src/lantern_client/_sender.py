@@ -1,6 +1,8 @@
 import asyncio
 import ssl
 from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
 from time import monotonic
 
 import httpx
@@ -8,7 +10,7 @@ import httpx
 from ._drafts import Draft
 from ._errors import LanternError
 from ._replies import ADDRESS_ERRORS, PASSING_ERRORS, TIMEOUT, Failure, Reply, read_reply
-from ._route import Route
+from ._route import TIMEOUT_S, Route
 from ._tokens import Tokens
 from ._values import Receipt
 from ._windows import ASKS_THE_TIME, LANDS_AFTER_WINDOW_S, ArrivalWindows
@@ -56,6 +58,23 @@ class Sender:
         if any(map(_moves_on, reply.failures)):
             route.addresses.failed(url)
         return reply
+
+    async def call(self, url: str, body: object, judge: Callable[[object], Reply | None]) -> Reply:
+        """One attempt at a request other than a publish."""
+        try:
+            token = await self._tokens.get()
+            async with asyncio.timeout(TIMEOUT_S):
+                response = await self._http.post(url, json=body, headers=_bearer(token))
+        except LanternError as no_token:
+            return Reply.failed(no_token.code, no_token.message)
+        except (httpx.HTTPError, OSError) as error:
+            return Reply.failed("unreachable", f"{url} did not answer: {error!r}")
+        if response.status_code == httpx.codes.UNAUTHORIZED:
+            self._tokens.refused(token)
+        with suppress(ValueError):  # It is not JSON.
+            if verdict := judge(response.json()):
+                return verdict
+        return read_reply(response, None)
 
     async def _post(self, route: Route, url: str, token: str | None, drafts: list[Draft]) -> Reply:
         """Sends again at once if the window is refused, and for each new server that this meets."""
@@ -112,7 +131,11 @@ class Sender:
 
 
 def _headers(token: str | None, window: str) -> dict[str, str]:
-    return {"lantern-window": window} | ({"authorization": f"Bearer {token}"} if token else {})
+    return {"lantern-window": window} | _bearer(token)
+
+
+def _bearer(token: str | None) -> dict[str, str]:
+    return {"authorization": f"Bearer {token}"} if token else {}
 
 
 def _moves_on(failure: Failure) -> bool:

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -103,6 +104,33 @@ public final class Publisher implements AutoCloseable {
   /** The regions that a topic may start with. It blocks, and tries each replica once. */
   public List<String> homes() throws IOException, InterruptedException {
     return sender.homes();
+  }
+
+  /**
+   * Voids the tokens that a user has been issued so far. It blocks until every home has stored
+   * that, for as long as an event is retried.
+   *
+   * @throws PublishException if some home may lack it; calling again is safe
+   */
+  public void revokeUser(String subject) throws InterruptedException {
+    carryOut(RepeatableCall.revocation(Map.of("sub", subject)));
+  }
+
+  /** The same, but it spares the tokens that were issued from this second on. */
+  public void revokeUser(String subject, Instant before) throws InterruptedException {
+    carryOut(RepeatableCall.revocation(Map.of("sub", subject, "before", before.getEpochSecond())));
+  }
+
+  /** As {@link #revokeUser(String)}, for the one token with this {@code jti}. */
+  public void revokeToken(String id) throws InterruptedException {
+    carryOut(RepeatableCall.revocation(Map.of("jti", id)));
+  }
+
+  private void carryOut(RepeatableCall call) throws InterruptedException {
+    synchronized (lock) {
+      if (closed) throw refusal("closed", "this publisher has been closed");
+    }
+    sender.carryOut(call, timeoutMillis);
   }
 
   private CompletableFuture<Receipt> enqueue(

@@ -1,5 +1,6 @@
 package lantern.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 
 import java.io.IOException;
@@ -170,6 +171,42 @@ final class Sender {
     shown.ifPresent(it -> seal.answered(it, given, Moment.now().steadyMillis()));
   }
 
+  void carryOut(RepeatableCall call, long timeoutMillis) throws InterruptedException {
+    long untilMillis = Moment.now().steadyMillis() + timeoutMillis;
+    var route = routeTo(call.home());
+    for (int failures = 0; ; failures++) {
+      int index = route.replica();
+      var reply = attempt(call, route.replicas.get(index), route.timeoutMillis(0));
+      if (!(reply instanceof Reply.Whole(var failure, var retryAfter))) return;
+      if (failure.movesOn()) route.failed(index);
+      long waitMillis = retryAfter.orElse(0) + SocketThread.backoffMillis(failures);
+      if (!failure.passing() || Moment.now().steadyMillis() + waitMillis >= untilMillis) {
+        throw new PublishException(failure);
+      }
+      Thread.sleep(waitMillis);
+    }
+  }
+
+  private Reply attempt(RepeatableCall call, URI replica, long timeoutMillis)
+      throws InterruptedException {
+    var body = new CountedBody(JsonText.of(call.body()).getBytes(UTF_8));
+    var request = postOf(replica.resolve(call.path()), body);
+    try {
+      if (token != null) token.authorize(request);
+    } catch (IOException e) {
+      return new Reply.Whole("no_token", String.valueOf(e.getMessage()));
+    }
+    try {
+      var answer = answerTo(request.build(), timeoutMillis);
+      return call.judge()
+          .apply(answer.body())
+          .orElseGet(
+              () -> Wire.reply(answer.statusCode(), answer.body(), 1, retryAfterMillis(answer)));
+    } catch (IOException e) {
+      return new Reply.Whole("unreachable", String.valueOf(e.getMessage()));
+    }
+  }
+
   List<String> homes() throws IOException, InterruptedException {
     var route = routeTo("");
     for (int left = route.replicas.size() - 1; ; left--) {
@@ -187,14 +224,19 @@ final class Sender {
       throws IOException, InterruptedException {
     var request = HttpRequest.newBuilder(uri);
     if (token != null) token.authorize(request);
-    var exchange = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    var response = answerTo(request.build(), timeoutMillis);
+    return Wire.homes(response.statusCode(), response.body());
+  }
+
+  private HttpResponse<byte[]> answerTo(HttpRequest request, long timeoutMillis)
+      throws IOException, InterruptedException {
+    var exchange = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      var response = exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
-      return Wire.homes(response.statusCode(), response.body());
+      return exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       exchange.cancel(true);
       throw new IOException(
-          uri + " did not answer: " + (e.getCause() == null ? e : e.getCause()), e);
+          request.uri() + " did not answer: " + (e.getCause() == null ? e : e.getCause()), e);
     }
   }
 

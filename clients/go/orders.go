@@ -1,0 +1,77 @@
+package lantern
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Revocation names a user's tokens by Subject, or one token by ID.
+type Revocation struct {
+	Subject string `json:"sub,omitempty"`
+	ID      string `json:"jti,omitempty"`
+	// Before spares the user's tokens that were issued from this second on. The default is now.
+	Before time.Time `json:"-"`
+}
+
+// Revoke voids tokens, and returns once every home has stored that. It tries for as long as a publish
+// does. After an error some homes may have stored it, and calling again is safe.
+func (c *Client) Revoke(ctx context.Context, whom Revocation) error {
+	order := struct {
+		Revocation
+		Seconds any `json:"before,omitempty"`
+	}{Revocation: whom}
+	if !whom.Before.IsZero() {
+		order.Seconds = whom.Before.Unix()
+	}
+	stored := map[string]bool{}
+	return c.publisher.order(ctx, "", "/v1/revoke", order, func(a answer) *Error {
+		var body struct{ Homes map[string]Code }
+		if json.Unmarshal(a.body, &body) != nil || len(body.Homes) == 0 {
+			return a.failure()
+		}
+		for home, code := range body.Homes {
+			stored[home] = stored[home] || code == "stored"
+		}
+		lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(body.Homes)), func(home string) bool { return stored[home] })
+		if len(lacking) == 0 {
+			return nil
+		}
+		return errorf(body.Homes[lacking[0]], "not stored in %s; revoke it again later", strings.Join(lacking, ", "))
+	})
+}
+
+// order sends a request that is safe to repeat, until judge finds no failure or a lasting one.
+func (p *publisher) order(ctx context.Context, home, path string, order any, judge func(answer) *Error) error {
+	var isClosed bool
+	if p.locked(func() { isClosed = p.isClosed }); isClosed {
+		return errClientClosed
+	}
+	body, _ := appendJSON(nil, order)
+	addresses, deadline := newRotation(p.directory.urlsOf(home)), time.Now().Add(p.timeout)
+	for failures := 0; ; failures++ {
+		var a answer
+		token, failure := p.sender.tokens.get(ctx)
+		if failure == nil {
+			a, failure = p.sender.post(ctx, requestTimeout, addresses.current()+path, token, http.Header{}, body)
+		}
+		if failure == nil {
+			if failure = judge(a); failure == nil {
+				return nil
+			}
+		}
+		getsNewToken := failure.Code == ErrUnauthorized && failures == 0 && p.sender.tokens.renewable()
+		wait := a.retryAfter() + reconnectWait(failures)
+		if !failure.Code.isPassing() && !getsNewToken || wait >= time.Until(deadline) {
+			return failure
+		}
+		if !sleep(ctx, wait) {
+			return ctx.Err()
+		}
+		addresses.failed(addresses.current())
+	}
+}

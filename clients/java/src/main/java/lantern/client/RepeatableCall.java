@@ -1,0 +1,59 @@
+package lantern.client;
+
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * A request that is safe to repeat, and is repeated until it has taken effect.
+ *
+ * @param judge reads an answer's body, unless that is not in this request's own form
+ */
+record RepeatableCall(
+    String home, String path, Map<String, Object> body, Function<byte[], Optional<Reply>> judge) {
+  private static final Reply DONE = new Reply.PerEvent(List.of(), OptionalLong.empty());
+
+  static RepeatableCall revocation(Map<String, Object> whom) {
+    var stored = new HashSet<String>();
+    return new RepeatableCall(
+        "",
+        "revoke",
+        whom,
+        answer -> {
+          var homes = scalarsAt("/homes", answer);
+          if (homes.isEmpty()) return Optional.empty();
+          for (var home : homes.entrySet()) {
+            if (home.getValue().equals("stored")) stored.add(home.getKey());
+          }
+          homes.keySet().removeAll(stored);
+          if (homes.isEmpty()) return Optional.of(DONE);
+          var names = String.join(", ", homes.keySet());
+          var message = "not stored in " + names + "; revoke it again later";
+          return Optional.of(new Reply.Whole(homes.firstEntry().getValue(), message));
+        });
+  }
+
+  /** The members of the object at a JSON pointer. Text that is not JSON has none. */
+  private static TreeMap<String, String> scalarsAt(String pointer, byte[] json) {
+    var members = new TreeMap<String, String>();
+    try (var parser = Wire.JSON.createParser(json)) {
+      for (JsonToken token; (token = parser.nextToken()) != null; ) {
+        var place = parser.getParsingContext();
+        if (token.isScalarValue()
+            && place.inObject()
+            && place.getParent().pathAsPointer().toString().equals(pointer)) {
+          members.put(parser.currentName(), parser.getText());
+        }
+      }
+    } catch (IOException e) {
+      members.clear();
+    }
+    return members;
+  }
+}
