@@ -45,8 +45,8 @@ const lantern = (...words: string[]) =>
     ),
   );
 
-function list(regions: string): void {
-  for (const file of REGIONS.map((region) => inDev(`${region}.yaml`))) {
+function list(regions: string, filesOf = REGIONS): void {
+  for (const file of filesOf.map((region) => inDev(`${region}.yaml`))) {
     const rest = readFileSync(file, 'utf8').replace(/^residency:.*\n/, '');
     writeFileSync(file, `residency: {eu: [${regions}]}\n${rest}`);
   }
@@ -214,12 +214,13 @@ test('a wider list needs no order and no restart', async (t) => {
   }
 });
 
-test('a replica that missed the order calls no topic unused, and has no publish stored', async () => {
+test('a replica that cannot hear the order calls no topic unused, and has no publish stored', async () => {
   await cluster.control('kill', 'sydney-1');
   list('lisbon');
   await until('the others have applied it', async () =>
-    /goes on serving its copy.*done on 2 of 3/s.test(await lantern('config', 'apply')),
+    /done on 2 of 3/.test(await lantern('config', 'apply')),
   );
+  for (const region of LISTED) await cluster.control('cut', region, 'sydney');
   await cluster.restart('sydney-1');
   const topic = 'eu/acme/missed';
   await store('lisbon', 'missed', { topic, keep: '1d' });
@@ -235,4 +236,28 @@ test('a replica that missed the order calls no topic unused, and has no publish 
     return (await fetch(`${at}/v1/publish`, { method: 'POST', headers, body })).status === 503;
   });
   await store('lisbon', 'next', { topic, seq: 2 });
+});
+
+const readInSydney = () => call(`${cluster.addresses('sydney')[0]}/v1/history?topic=${TOPIC}`);
+
+test('it deletes its copy once it hears the others, with no second order', async () => {
+  await cluster.control('heal');
+  await until('it refuses the home', async () => (await readInSydney()).error === 'wrong_region');
+  await until('its disk is clean', async () => !(await filesWith(ACCOUNT, 'sydney-1'))[0]);
+});
+
+test('the home and an unlisted region leak nothing when both start on an old file', async () => {
+  const secret = randomBytes(6).toString('hex');
+  for (const region of ['sydney', 'eu']) {
+    await cluster.control('kill', `${region}-1`);
+    list('lisbon, sydney', [region]);
+    await cluster.restart(`${region}-1`);
+  }
+  await store('eu', secret);
+  await until("it is on Lisbon's disk", async () => (await filesWith(secret, 'lisbon-1'))[0]);
+  await until('status says what waits', async () =>
+    /residency of eu widens: its events go to sydney/.test(await lantern('status')),
+  );
+  equal((await readInSydney()).error, 'wrong_region');
+  deepEqual(await filesWith(secret, 'sydney-1'), []);
 });

@@ -14,7 +14,9 @@ import java.util.function.Supplier;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.base.config.ConfigRecord;
 import lantern.base.config.LiveConfig;
+import lantern.base.config.PeerConfig;
 
 /**
  * Gives each host a config file, which its process follows as a server does. It requires that no
@@ -66,9 +68,13 @@ public final class ConfigFiles {
    */
   public void start(Host host, Config file) {
     var self = Optional.of(host.id).filter(_ -> host instanceof Machine);
-    var former = self.isPresent() && lives.containsKey(host) ? lives.get(host).get() : file;
-    var live = new LiveConfig(former, file, host.region, self);
-    requireNoDeletion(former, live.get());
+    var former =
+        self.isPresent() && lives.containsKey(host)
+            ? inForce(host).record()
+            : new ConfigRecord(file, 0);
+    var asked = self.isPresent() ? file.topology().regions() : List.<Region>of();
+    var live = new LiveConfig(former, file, host.region, self, answers(host, asked));
+    requireNoDeletion(former.config(), live.get());
     lives.put(host, live);
     give(host, () -> file);
     if (host instanceof Machine machine) {
@@ -90,6 +96,17 @@ public final class ConfigFiles {
 
   public LiveConfig.InForce inForce(Host host) {
     return lives.get(host).inForce();
+  }
+
+  private List<PeerConfig> answers(Host asker, Collection<Region> regions) {
+    return world.machines.stream()
+        .filter(it -> !it.equals(asker) && regions.contains(it.region) && lives.containsKey(it))
+        .filter(
+            it ->
+                it.isUp()
+                    && world.wires.path(asker, it).cuts + world.wires.path(it, asker).cuts == 0)
+        .map(it -> lives.get(it).told())
+        .toList();
   }
 
   private void review(Program process, LiveConfig live) {
@@ -126,6 +143,11 @@ public final class ConfigFiles {
     @Override
     public boolean isRemoved(Region region) {
       return process.upstream().isRemoved(region);
+    }
+
+    @Override
+    public List<PeerConfig> ask(Config file, Collection<Region> regions) {
+      return answers(process.host, regions);
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -53,6 +54,11 @@ record ConfigChange(Config from, Config to) {
         "the file lacks the voters " + dropped + "; list them, or run `lantern members remove`");
   }
 
+  /** What an order would do. */
+  List<String> pending() {
+    return Stream.concat(deletions().stream(), residency().widenings().stream()).toList();
+  }
+
   /** What the change would delete. */
   List<String> deletions() {
     var all = new ArrayList<String>();
@@ -86,7 +92,7 @@ record ConfigChange(Config from, Config to) {
     return new ResidencyChange(from.topology(), to.topology());
   }
 
-  private List<Region> removedRegions() {
+  List<Region> removedRegions() {
     var next = to.topology();
     return from.topology().regions().stream().filter(region -> !next.has(region)).toList();
   }

@@ -30,22 +30,27 @@ final class ConfigReader {
 
   private ConfigReader() {}
 
-  static Config read(Setting top) {
-    top.allowOnly(
-        "cluster",
-        "retention",
-        "max_hold",
-        "drain",
-        "auth",
-        "client_tls",
-        "peer_tls",
-        "allowed_origins",
-        "allowed_hosts",
-        "lanes",
-        "column_order",
-        "residency",
-        "write_only",
-        "regions");
+  /**
+   * @param others settings that the caller reads
+   */
+  static Config read(Setting top, String... others) {
+    var own =
+        Stream.of(
+            "cluster",
+            "retention",
+            "max_hold",
+            "drain",
+            "auth",
+            "client_tls",
+            "peer_tls",
+            "allowed_origins",
+            "allowed_hosts",
+            "lanes",
+            "column_order",
+            "residency",
+            "write_only",
+            "regions");
+    top.allowOnly(Stream.concat(own, Stream.of(others)).toArray(String[]::new));
     return new Config(
         cluster(top),
         top.find("retention").map(ConfigReader::retention).orElse(Duration.ofMinutes(10)),

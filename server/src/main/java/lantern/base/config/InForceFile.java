@@ -11,19 +11,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.Yaml;
 
 /**
  * Records in a data folder what its replica keeps, and for how long, so that a restart is no order
- * to delete. The record is itself a config file, with only those settings.
+ * to delete. The record is written as a config file, with only those settings.
  */
 public final class InForceFile {
   private static final System.Logger LOG = System.getLogger(InForceFile.class.getName());
 
+  private static final String ORDERS = "residency_orders";
+  private static final String BETWEEN = "---\n";
+
   private final Path path;
-  private @Nullable Config saved;
+  private @Nullable ConfigRecord saved;
   private boolean hasWarned;
 
   public InForceFile(Path dataFolder) {
@@ -31,15 +36,17 @@ public final class InForceFile {
   }
 
   /** What was last in force, if it is known. A folder of another cluster is refused later. */
-  public Optional<Config> former(Config file) {
+  public Optional<ConfigRecord> former(Config file) {
     if (!Files.exists(path)) {
       // An index with no record is of 0.5.0, which kept every home.
       boolean hasIndex = Files.exists(path.resolveSibling("index"));
-      return hasIndex ? Optional.of(file.with(Residency.ANYWHERE)) : Optional.empty();
+      return hasIndex
+          ? Optional.of(new ConfigRecord(file.with(Residency.ANYWHERE), 0))
+          : Optional.empty();
     }
     try {
-      var former = Config.load(path);
-      return Optional.of(former).filter(it -> it.cluster().equals(file.cluster()));
+      var former = read(Setting.load(path));
+      return Optional.of(former).filter(it -> it.config().cluster().equals(file.cluster()));
     } catch (ConfigException damage) {
       LOG.log(
           System.Logger.Level.WARNING,
@@ -49,45 +56,51 @@ public final class InForceFile {
     }
   }
 
-  /** The record as it is given to a process that has none. */
-  public static byte[] recordOf(Config config) {
-    return textOf(config).getBytes(UTF_8);
+  /** A replica's record and then its file, as it gives them to a process that asks. */
+  public static byte[] answerOf(PeerConfig told) {
+    return (textOf(told.record()) + BETWEEN + textOf(new ConfigRecord(told.file(), 0)))
+        .getBytes(UTF_8);
   }
 
-  /**
-   * The file, less whatever it would delete under any of these records. But one that has the file's
-   * residency shows that the order was given, so a replica that missed it spreads no wider list.
-   */
-  public static Config inherited(List<byte[]> records, Config file) {
-    var all = records.stream().flatMap(it -> parse(it).stream()).toList();
-    var narrowed = all.stream().filter(it -> isAsNarrow(it, file)).findAny().map(Config::residency);
-    var held = file;
-    for (var theirs : all)
-      held = new ConfigChange(narrowed.map(theirs::with).orElse(theirs), held).held();
-    return held;
-  }
-
-  private static boolean isAsNarrow(Config record, Config file) {
-    return file.topology().regions().stream().allMatch(record.topology()::has)
-        && new ResidencyChange(record.topology(), file.topology()).deletions().isEmpty();
-  }
-
-  private static Optional<Config> parse(byte[] record) {
+  public static Optional<PeerConfig> parse(Region from, byte[] answer) {
     try {
       var name = Path.of("a replica's in-force.yaml");
-      return Optional.of(ConfigReader.read(Setting.parse(name, record)));
+      var parts =
+          Stream.of(new String(answer, UTF_8).split("(?m)^" + BETWEEN, 2))
+              .map(it -> read(Setting.parse(name, it.getBytes(UTF_8))))
+              .toList();
+      return Optional.of(new PeerConfig(from, parts.getFirst(), parts.getLast().config()));
     } catch (ConfigException ofLaterRelease) {
       LOG.log(System.Logger.Level.WARNING, "{0}; it is passed over", ofLaterRelease.getMessage());
       return Optional.empty();
     }
   }
 
+  /** For a process with no record: the file, less what these replicas hold back or bar. */
+  public static ConfigRecord inherited(List<PeerConfig> peers, Config file, Region region) {
+    var held = file;
+    for (var peer : peers) {
+      if (peer.region().equals(region))
+        held = new ConfigChange(peer.record().config(), held).held();
+    }
+    return new AgreedLists(region, peers).caughtUp(ConfigRecord.unrecorded(held));
+  }
+
+  private static ConfigRecord read(Setting top) {
+    var orders = top.find(ORDERS);
+    if (orders.isPresent() && !orders.get().text().matches("[0-9]{1,9}")) {
+      throw orders.get().mistake("expected a count");
+    }
+    return new ConfigRecord(
+        ConfigReader.read(top, ORDERS), orders.map(it -> Integer.valueOf(it.text())).orElse(0));
+  }
+
   /** Call it only once the folder is known to be this process's own. It writes only news. */
-  public synchronized void save(Config config) {
-    if (config.equals(saved)) return;
+  public synchronized void save(ConfigRecord record) {
+    if (record.equals(saved)) return;
     try {
-      SmallFiles.replace(path, textOf(config));
-      saved = config;
+      SmallFiles.replace(path, textOf(record));
+      saved = record;
       hasWarned = false;
     } catch (IOException failure) {
       if (!hasWarned) LOG.log(System.Logger.Level.WARNING, "cannot write {0}: {1}", path, failure);
@@ -95,7 +108,8 @@ public final class InForceFile {
     }
   }
 
-  private static String textOf(Config config) {
+  private static String textOf(ConfigRecord record) {
+    var config = record.config();
     var regions = new LinkedHashMap<String, List<Map<String, String>>>();
     for (var it : config.replicas()) {
       var fields =
@@ -124,6 +138,7 @@ public final class InForceFile {
     places.keySet().retainAll(regions.keySet());
     if (!places.isEmpty()) top.put("column_order", places);
     top.putAll(ResidencySettings.written(config.residency()));
+    if (record.orders() > 0) top.put(ORDERS, record.orders());
     top.put("regions", regions);
     // These are required, and come last, so a record that is cut short is not valid.
     List.of("auth", "client_tls", "peer_tls").forEach(unused -> top.put(unused, "none"));

@@ -13,7 +13,7 @@ import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
 
 /**
- * Which copies of homes a changed config file would delete, in regions that stay.
+ * Which copies of homes a changed config file would delete or add, in regions that stay.
  *
  * @param from the one in force
  */
@@ -28,6 +28,22 @@ record ResidencyChange(Topology from, Topology to) {
                     + regionsLeaving(home).stream().map(Region::name).collect(joining(", "))
                     + ", and clients there are refused")
         .toList();
+  }
+
+  List<String> widenings() {
+    return to.regions().stream()
+        .filter(home -> !regionsJoining(home).isEmpty())
+        .map(
+            home ->
+                "the residency of %s widens: its events go to %s, though another replica's file bars that or a region has not answered"
+                    .formatted(
+                        home,
+                        regionsJoining(home).stream().map(Region::name).collect(joining(", "))))
+        .toList();
+  }
+
+  boolean isAny() {
+    return !deletions().isEmpty() || !widenings().isEmpty();
   }
 
   /**
@@ -55,6 +71,12 @@ record ResidencyChange(Topology from, Topology to) {
 
   private List<Region> regionsLeaving(Region home) {
     return to.regions().stream().filter(it -> from.keeps(it, home) && !to.keeps(it, home)).toList();
+  }
+
+  private List<Region> regionsJoining(Region home) {
+    return to.regions().stream()
+        .filter(it -> AgreedLists.bars(from, it, home) && to.keeps(it, home))
+        .toList();
   }
 
   /** No file lists both a new region and one that is being removed, so both files must agree. */

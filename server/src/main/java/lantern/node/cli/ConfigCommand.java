@@ -68,22 +68,11 @@ final class ConfigCommand {
       }
       left.forEach(
           it -> complain(it.id(), Objects.requireNonNullElse(it.error(), "has not applied it")));
-      if (barsAnyRegion(config)) {
-        System.err.println(
-            "A replica that misses a narrower residency list keeps the wider one. In a region that"
-                + " left the list, it goes on serving its copy. If a replica of a listed region"
-                + " missed the list too, it also stores and serves new events.");
-      }
       System.err.printf(
           "lantern: done on %d of %d replicas. Run this again once the others answer.%n",
           answers.size() - left.size(), answers.size());
       return 1;
     }
-  }
-
-  private static boolean barsAnyRegion(Config config) {
-    var regions = config.topology().regions();
-    return regions.stream().anyMatch(it -> !config.topology().homesKeptIn(it).equals(regions));
   }
 
   private static boolean narrowsResidency(Config config, List<String> pending) {

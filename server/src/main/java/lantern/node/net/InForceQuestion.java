@@ -1,27 +1,37 @@
 package lantern.node.net;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import lantern.base.access.PeerTls;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.base.config.InForceFile;
+import lantern.base.config.PeerConfig;
 
 /**
- * Asks a region's replicas what they have in force. A process that starts with no record of its own
- * cannot otherwise know that part of its config file still waits for an order.
+ * Asks other replicas what they have in force. A process cannot otherwise know that it has missed
+ * an order, that its config file is stale, or that part of that file still waits for an order.
  */
 public final class InForceQuestion {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
-  private static final long LOOK_EVERY_MILLIS = 5;
+  private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(5);
 
-  private record Call(Connection connection, CompletableFuture<byte[]> answer) {
+  private static final int ASKED_IN_EACH_REGION = 5;
+
+  private record Call(Region region, Connection connection, CompletableFuture<byte[]> answer) {
     boolean isOver() {
       return answer.isDone() || connection.isClosed();
     }
@@ -30,21 +40,22 @@ public final class InForceQuestion {
   private InForceQuestion() {}
 
   /**
-   * Blocks until most of the replicas have given their records, or no more will. One of 0.5.0 hangs
-   * up with no answer.
+   * Blocks until most of those asked in each region have answered, or no more will. One of 0.5.0
+   * hangs up with no answer.
    */
-  public static List<byte[]> ask(Config file, Region region, ReplicaId self, Optional<PeerTls> tls)
-      throws InterruptedException {
+  public static List<PeerConfig> ask(
+      Config file, Collection<Region> regions, ReplicaId self, Optional<PeerTls> tls) {
     var threads = new MultiThreadIoEventLoopGroup(1, Sockets.ioHandler());
     var loop = threads.next();
     var channels = new Channels(tls, file.cluster(), file.topology());
-    var others = file.in(region).stream().filter(it -> !it.id().equals(self)).toList();
+    var others = regions.stream().flatMap(it -> fewOf(file.in(it), self)).toList();
     var addresses =
         new Addresses(others, InetAddress::getByName, AddressBook.none(), System::nanoTime);
     var dialler = new Dialler(loop, addresses, self, channels);
     var calls = new ArrayList<Call>();
     for (var other : others) {
-      var call = new Call(channels.newConnection(other.id()), new CompletableFuture<>());
+      var call =
+          new Call(other.region(), channels.newConnection(other.id()), new CompletableFuture<>());
       calls.add(call);
       loop.execute(
           () ->
@@ -56,23 +67,32 @@ public final class InForceQuestion {
     }
     try {
       // The first look follows the dialling, which is slow while its classes load.
-      boolean isOver = loop.submit(() -> isOver(calls)).await().getNow();
+      boolean isOver = loop.submit(() -> isOver(calls)).awaitUninterruptibly().getNow();
       long endNanos = System.nanoTime() + PATIENCE_NANOS;
       while (!isOver && System.nanoTime() < endNanos) {
-        Thread.sleep(LOOK_EVERY_MILLIS);
-        isOver = loop.submit(() -> isOver(calls)).await().getNow();
+        LockSupport.parkNanos(LOOK_EVERY_NANOS);
+        isOver = loop.submit(() -> isOver(calls)).awaitUninterruptibly().getNow();
       }
-      return answers(calls);
+      return calls.stream()
+          .filter(it -> it.answer.isDone())
+          .flatMap(it -> InForceFile.parse(it.region, it.answer.join()).stream())
+          .toList();
     } finally {
       threads.shutdownGracefully(0, 0, SECONDS);
     }
   }
 
   private static boolean isOver(List<Call> calls) {
-    return answers(calls).size() > calls.size() / 2 || calls.stream().allMatch(Call::isOver);
+    return calls.stream().collect(groupingBy(Call::region)).values().stream()
+        .allMatch(
+            its ->
+                its.stream().filter(it -> it.answer.isDone()).count() > its.size() / 2
+                    || its.stream().allMatch(Call::isOver));
   }
 
-  private static List<byte[]> answers(List<Call> calls) {
-    return calls.stream().filter(it -> it.answer.isDone()).map(it -> it.answer.join()).toList();
+  private static Stream<Config.Replica> fewOf(List<Config.Replica> replicas, ReplicaId self) {
+    var shuffled = new ArrayList<>(replicas);
+    Collections.shuffle(shuffled);
+    return shuffled.stream().filter(it -> !it.id().equals(self)).limit(ASKED_IN_EACH_REGION);
   }
 }

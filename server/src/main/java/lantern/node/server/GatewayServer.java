@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,13 +19,16 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
+import lantern.base.config.InForceFile;
 import lantern.base.config.LiveConfig;
 import lantern.base.config.Notation;
+import lantern.base.config.PeerConfig;
 import lantern.base.meter.Meters;
 import lantern.base.serve.ServedTopics;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.GatewayAdmin;
 import lantern.node.net.AddressBook;
+import lantern.node.net.InForceQuestion;
 import lantern.node.net.NetworkReport;
 import lantern.slices.consume.FirstSearch;
 import lantern.slices.consume.Upstream;
@@ -34,6 +38,7 @@ import lantern.slices.message.Census;
 public final class GatewayServer implements LiveConfig.Subject {
   private static final System.Logger LOG = System.getLogger(GatewayServer.class.getName());
 
+  private final ReplicaId self;
   private final LiveConfig live;
 
   /** The client port's. */
@@ -52,7 +57,8 @@ public final class GatewayServer implements LiveConfig.Subject {
       throws IOException, InterruptedException {
     String name = Notation.hostAndPort(adminAddress);
     this.security = Security.open(file);
-    var config = Server.inherited(file, region, new ReplicaId(name), security);
+    this.self = new ReplicaId(name);
+    var config = InForceFile.inherited(ask(file, List.of(region)), file, region).config();
     this.live = new LiveConfig(config, file, region, Optional.empty());
     security.adopt(config);
     topology = config.topology();
@@ -128,6 +134,11 @@ public final class GatewayServer implements LiveConfig.Subject {
   @Override
   public boolean isRemoved(Region region) {
     return links.core.isRemoved(region);
+  }
+
+  @Override
+  public List<PeerConfig> ask(Config file, Collection<Region> regions) {
+    return InForceQuestion.ask(file, regions, self, security.peerTls());
   }
 
   @Override

@@ -33,6 +33,7 @@ import lantern.base.cluster.Voters;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.InForceFile;
+import lantern.base.config.PeerConfig;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
@@ -53,6 +54,7 @@ import lantern.replication.consensus.Retention;
 import lantern.slices.message.Fitness;
 import lantern.storage.disk.Disk;
 import lantern.storage.index.Indexes;
+import org.jspecify.annotations.Nullable;
 
 /** A replica on its thread, with a real disk and network, as the other threads may use it. */
 final class RunningReplica implements PublishService, Freshness, Controls {
@@ -67,6 +69,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   private final Indexes indexes;
   private final Optional<OtherColumns> others;
   private final PeerNetwork network;
+  private @Nullable PeerConfig told;
   private final Replica replica;
   private final PublishInbox publishes;
 
@@ -95,7 +98,6 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     this.indexes = indexes;
     this.others = others;
     this.network = new PeerNetwork(core.loop(), config, self, tls, book, new Inbox());
-    network.answerWith(InForceFile.recordOf(config));
 
     var levels = new Levels(Levels.Release.THIS, disk.floor());
     RandomGenerator random = new SecureRandom();
@@ -122,10 +124,15 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     return new Retention.Policy(config.retention().plus(Delivery.JUDGES_WITHIN), config.maxHold());
   }
 
+  /** Call it on one thread. */
+  void answerWith(PeerConfig next) {
+    if (!next.equals(told)) network.answerWith(InForceFile.answerOf(next));
+    told = next;
+  }
+
   /** Waits for the core. The disk and the indexes must have every lane of the config by now. */
   void adopt(Config config) {
     network.adopt(config);
-    network.answerWith(InForceFile.recordOf(config));
     core.ask(
             nowNanos -> {
               replica.adopt(policyOf(config));

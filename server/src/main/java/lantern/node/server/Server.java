@@ -5,6 +5,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.InForceFile;
 import lantern.base.config.LiveConfig;
+import lantern.base.config.PeerConfig;
 import lantern.base.log.Room;
 import lantern.base.meter.Meters;
 import lantern.base.serve.ServedTopics;
@@ -77,9 +80,10 @@ public final class Server implements LiveConfig.Subject {
     var listed = file.replica(self);
     record = new InForceFile(data);
     security = Security.open(file, self);
-    var own = record.former(file);
-    var former = own.isPresent() ? own.get() : inherited(file, listed.region(), self, security);
-    live = new LiveConfig(former, file, listed.region(), Optional.of(self));
+    var peers = ask(file, file.topology().regions());
+    var former =
+        record.former(file).orElseGet(() -> InForceFile.inherited(peers, file, listed.region()));
+    live = new LiveConfig(former, file, listed.region(), Optional.of(self), peers);
     var config = live.get();
     security.adopt(config);
     topology = config.topology();
@@ -89,7 +93,7 @@ public final class Server implements LiveConfig.Subject {
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
     disk = Disk.open(data, config.cluster(), self, topology, core::wake);
     book.keepIn(addressFile);
-    record.save(config);
+    record.save(live.inForce().record());
     indexes =
         Indexes.open(
             disk,
@@ -103,6 +107,7 @@ public final class Server implements LiveConfig.Subject {
     others = OtherColumns.start(config, self, disk.column(), security.peerTls(), book);
     replica =
         new RunningReplica(core, config, self, disk, indexes, others, security.peerTls(), book);
+    replica.answerWith(live.told());
     var taken = others.map(OtherColumns::upstream);
     var sources = Stream.concat(taken.stream(), Stream.of(indexes.topics()));
     var topics = new ServedTopics(System::nanoTime, sources.toArray(TopicSource[]::new));
@@ -162,10 +167,9 @@ public final class Server implements LiveConfig.Subject {
             meters));
   }
 
-  /** For a process with no record: the file, less what its region still holds back. */
-  static Config inherited(Config file, Region region, ReplicaId self, Security security)
-      throws InterruptedException {
-    return InForceFile.inherited(InForceQuestion.ask(file, region, self, security.peerTls()), file);
+  @Override
+  public List<PeerConfig> ask(Config file, Collection<Region> regions) {
+    return InForceQuestion.ask(file, regions, self, security.peerTls());
   }
 
   @Override
@@ -221,7 +225,8 @@ public final class Server implements LiveConfig.Subject {
 
   private void review(Supplier<Config> file) {
     if (!isStopping) live.review(file, this);
-    record.save(live.get());
+    record.save(live.inForce().record());
+    replica.answerWith(live.told());
   }
 
   /** A config that is half taken up is no state to go on from. */

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
-import lantern.KnownBug;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import org.junit.jupiter.api.Test;
@@ -32,13 +31,17 @@ class InheritanceTest {
   }
 
   @Test
+  void anEmptyFolderAndAStaleFileWidenNothing() {
+    assertFalse(isWide(inherited(WIDE, NARROW)));
+  }
+
+  @Test
   void theLongestRetentionOfAnyNeighbourIsKept() {
     var config = inherited(WIDE, file("retention: 1h"), WIDE);
     assertEquals(Duration.ofHours(1), config.retention());
   }
 
   @Test
-  @KnownBug("stale-file-widens-residency")
   void mendingAStaleFileEndsItsWiderList() {
     assertFalse(isWide(restarted(restarted(NARROW, WIDE), NARROW)));
   }
@@ -48,7 +51,11 @@ class InheritanceTest {
   }
 
   private static Config inherited(Config file, Config... neighbours) {
-    return InForceFile.inherited(Stream.of(neighbours).map(InForceFile::recordOf).toList(), file);
+    var answers =
+        Stream.of(neighbours)
+            .map(it -> InForceFile.answerOf(new PeerConfig(ABROAD, new ConfigRecord(it, 0), it)))
+            .map(it -> InForceFile.parse(ABROAD, it).orElseThrow());
+    return InForceFile.inherited(answers.toList(), file, ABROAD).config();
   }
 
   private static boolean isWide(Config config) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -85,7 +86,7 @@ class LiveConfigTest implements LiveConfig.Subject {
   @Test
   void deletionsWaitThroughARestartAndTheRestDoesNot() throws IOException {
     write(FILE.substring(0, FILE.indexOf("  no:")) + "max_hold: 2h\n");
-    record.save(live.get());
+    record.save(live.inForce().record());
     var before = live.inForce();
     live = start();
     assertEquals(before, live.inForce());
@@ -117,7 +118,7 @@ class LiveConfigTest implements LiveConfig.Subject {
   private LiveConfig start() {
     var config = Config.load(file);
     return new LiveConfig(
-        record.former(config).orElse(config),
+        record.former(config).map(ConfigRecord::config).orElse(config),
         config,
         new Region("a"),
         Optional.of(new ReplicaId("a1")));
@@ -131,6 +132,11 @@ class LiveConfigTest implements LiveConfig.Subject {
 
   private void review() {
     live.review(() -> Config.load(file), this);
+  }
+
+  @Override
+  public List<PeerConfig> ask(Config config, Collection<Region> regions) {
+    return List.of();
   }
 
   @Override

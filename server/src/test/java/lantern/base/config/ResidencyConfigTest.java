@@ -77,8 +77,8 @@ class ResidencyConfigTest {
       }
       assertEquals(change.deletions().isEmpty(), held.equals(to), change.toString());
       var record = new InForceFile(folder);
-      record.save(held);
-      var afterRestart = new ConfigChange(record.former(to).orElseThrow(), to);
+      record.save(new ConfigRecord(held, 0));
+      var afterRestart = new ConfigChange(record.former(to).orElseThrow().config(), to);
       assertEquals(held, afterRestart.held());
       assertEquals(change.deletions(), afterRestart.deletions());
     }
@@ -88,7 +88,7 @@ class ResidencyConfigTest {
   void aFolderOfTheLastReleaseLosesNothingBeforeAnOrder() throws IOException {
     var file = load("residency: {eu: [lisbon]}");
     Files.createDirectory(folder.resolve("index"));
-    var former = new InForceFile(folder).former(file).orElseThrow();
+    var former = new InForceFile(folder).former(file).orElseThrow().config();
     assertEquals(
         List.of(
             LiveConfig.narrowing(new Region("eu"))

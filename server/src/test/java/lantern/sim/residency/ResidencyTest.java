@@ -11,7 +11,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
@@ -119,7 +118,6 @@ class ResidencyTest {
   }
 
   @Test
-  @KnownBug("gateway-forgets-unkept-home-early")
   void aGatewayKnowsAHomeThatItDoesNotKeepUntilItsRemovalIsOrdered() {
     var files = new ConfigFiles(plan(SMALL));
     var whole = files.listing(world.machines, ofMinutes(10)).with(NARROW);
@@ -132,6 +130,9 @@ class ResidencyTest {
     world.runFor(ofSeconds(10));
     assertTrue(files.inForce(in(UNLISTED)).config().topology().has(HOME), "the replica knows it");
     assertTrue(files.inForce(gateway).config().topology().has(HOME), "the gateway knows it");
+    in(HOME).kill();
+    files.apply(less);
+    world.runUntil("the gateway follows", () -> files.inForce(gateway).config().equals(less));
   }
 
   @Test
