@@ -12,6 +12,7 @@ import java.util.Optional;
 import lantern.base.cluster.Region;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigException;
+import lantern.base.config.ConfigRecord;
 import lantern.base.config.InForceFile;
 import lantern.base.config.LiveConfig;
 import org.junit.jupiter.api.Test;
@@ -57,8 +58,9 @@ class ColumnOrderTest {
   /** What is in force once a process starts with a file, on a folder that recalls another. */
   private Config start(Config former, Config file) {
     var record = new InForceFile(folder);
-    record.save(former);
-    return new LiveConfig(record.former(file).orElseThrow(), file, LARGE, Optional.empty()).get();
+    record.save(new ConfigRecord(former, 0));
+    return new LiveConfig(record.former(file).orElseThrow().config(), file, LARGE, Optional.empty())
+        .get();
   }
 
   private static Optional<String> conflict(Config theirs, Config own) {
