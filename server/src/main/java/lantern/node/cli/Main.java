@@ -104,7 +104,7 @@ public final class Main {
           case UncheckedIOException e -> e.getMessage();
           default -> throw failure;
         };
-    command.getErr().println("lantern: " + message);
+    ("lantern: " + message).lines().map(Terminal::oneLine).forEach(command.getErr()::println);
     return 1;
   }
 

@@ -28,7 +28,7 @@ final class StatusCommand implements Callable<Integer> {
     Config config = configOption.load();
     try (var client = new AdminClient(config, ManagementFactory.getRuntimeMXBean().getUptime())) {
       ClusterView view = client.view(Credentials.forAdmin(config));
-      System.out.println(json ? Json.write(view) : StatusScreen.of(view));
+      System.out.println(json ? Terminal.oneLine(Json.write(view)) : StatusScreen.of(view));
       return view.problems().isEmpty() ? 0 : 1;
     }
   }

@@ -81,7 +81,7 @@ final class TailCommand implements Callable<Integer> {
         OptionalInt exitCode = follow(stream, urls.size());
         if (exitCode.isPresent()) return exitCode.getAsInt();
       } catch (IOException e) {
-        System.err.println("lantern: cannot read " + url + ": " + e);
+        System.err.println(Terminal.oneLine("lantern: cannot read " + url + ": " + e));
         if (!everConnected && attempt + 1 == urls.size()) return 1;
       }
       Thread.sleep(ThreadLocalRandom.current().nextLong(200, 1000));
