@@ -21,4 +21,3 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Catching up on full hosts refuses publishes; viewers stay away after many deaths | [Runs on 96 hosts](one-region-runs.md) | They take that many machines |
 | A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer |
 | A flood of one topic gets others refused | The audit's `pressure` scene, in two runs | It has not been traced |
-| `/v1/value` shows no lag | [Seen on a copy that nobody fed](outside-test-of-residency.md) | The answer has no field yet for a test to ask for |

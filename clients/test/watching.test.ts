@@ -1,6 +1,6 @@
 // Watches and `last`, on two regions of real replicas and gateways.
 
-import { deepEqual, equal, match } from 'node:assert/strict';
+import { deepEqual, equal, match, ok } from 'node:assert/strict';
 import { after, before, test } from 'node:test';
 import { Publisher } from 'lantern-client';
 import { Cluster, until } from './cluster.ts';
@@ -72,11 +72,47 @@ test('every process gives the newest value, on each transport', async (t) => {
     );
     const values = () => [...socket.all('value'), ...socket.all('no_value')];
     await until('each watch has its value', () => values().length === 4);
-    deepEqual(new Set(values()), new Set(frames));
+    deepEqual(new Set(values()), new Set(frames.map(({ state, lag_ms, ...frame }) => frame)));
 
     const url = `${address}/v1/events?watch=${gauge}&topic=${chart}&last=5&watch=${unused}`;
     deepEqual((await stream(url, 4)).frames, ['event 8', 'event 9', 'no_value 0', 'value 6']);
   }
+});
+
+test('a region that is cut off says so beside an old value, and beside none', async (t) => {
+  const [old, unseen] = ['lisbon/acme/old', 'lisbon/acme/unseen'];
+  const headers = { authorization: `Bearer ${token}` };
+  const read = () =>
+    Promise.all(
+      cluster
+        .addresses('sydney')
+        .flatMap((address) =>
+          [old, unseen].map(async (topic) =>
+            (await fetch(`${address}/v1/value?topic=${topic}`, { headers })).json(),
+          ),
+        ),
+    );
+  const bothSay = (expected: string) =>
+    until(
+      `the replica and the gateway say ${expected}`,
+      async () =>
+        `${(await read()).map(({ state, seq }) => `${state} ${seq}`)}` ===
+        `${expected},${expected}`,
+    );
+  await count([old], 1, 1);
+  await bothSay('live 1,live 0');
+
+  t.after(() => cluster.control('heal'));
+  await cluster.control('cut', 'sydney');
+  await bothSay('cut_off 1,cut_off 0');
+  await count([old, unseen], 2, 2);
+  const storedAt = performance.now();
+  await bothSay('cut_off 1,cut_off 0');
+  const missedForMs = performance.now() - storedAt;
+  for (const { lag_ms } of await read()) ok(lag_ms >= missedForMs);
+
+  await cluster.control('heal');
+  await bothSay('live 2,live 1');
 });
 
 test('an event stream returns to all its events, but only its newest value', async () => {

@@ -10,4 +10,4 @@
 
 **Tests.** "a replica that missed the order" in `residency.test.ts`, and the two `ResidencyTest#theHomeRefusesAPublish…` scenarios with their mutants.
 
-**Left.** In a region that is merely cut off, or whose file is itself stale, `/v1/value` still shows no lag.
+**Later.** `/v1/value` now [shows its lag](value-hid-its-lag.md) in every region.

@@ -145,6 +145,12 @@ public sealed interface Frame {
   enum State {
     LIVE,
     LAGGING,
-    CUT_OFF
+    CUT_OFF;
+
+    /** An empty lag is that of a home which has never been heard. */
+    public static State of(boolean isCutOff, OptionalLong lagMillis) {
+      if (isCutOff) return CUT_OFF;
+      return lagMillis.orElse(Long.MAX_VALUE) > HomeStanding.LAGGING_AFTER_MILLIS ? LAGGING : LIVE;
+    }
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How current this thread's feeds of one home are. */
 final class HomeStanding {
-  private static final long LAGGING_AFTER_MILLIS = 1000;
+  static final long LAGGING_AFTER_MILLIS = 1000;
 
   /** A lag that hovers near the limit would otherwise have every connection told of each flip. */
   private static final long LIVE_AGAIN_UNDER_MILLIS = 500;
@@ -91,9 +91,9 @@ final class HomeStanding {
     long millis = lagMillis.orElse(Long.MAX_VALUE);
     boolean staysLagging =
         told == Frame.State.LAGGING && isRecovering && millis >= LIVE_AGAIN_UNDER_MILLIS;
-    var byLag =
-        millis > LAGGING_AFTER_MILLIS || staysLagging ? Frame.State.LAGGING : Frame.State.LIVE;
-    return new Frame.Status(region, standing.cutOff() ? Frame.State.CUT_OFF : byLag, lagMillis);
+    var byLag = Frame.State.of(standing.cutOff(), lagMillis);
+    boolean isHeld = staysLagging && byLag == Frame.State.LIVE;
+    return new Frame.Status(region, isHeld ? Frame.State.LAGGING : byLag, lagMillis);
   }
 
   private static OptionalLong lagMillis(OptionalLong asOfNanos, long nowNanos) {

@@ -131,7 +131,7 @@ record Histories(
     Cursor after = asked.start.on(topic, head);
     boolean isValue = asked.start instanceof Start.Newest;
     if (isValue && head.seq() == 0) {
-      exchange.answer(value(new Frame.NoValue(topic, head, Frame.Absence.UNUSED)));
+      exchange.answer(value(new Frame.NoValue(topic, head, Frame.Absence.UNUSED), standing));
     } else if (!isValue && after.equals(head)) {
       exchange.answer(page(topic, List.of(), after, head, standing, false));
     } else {
@@ -148,7 +148,7 @@ record Histories(
       if (!admission.historyPages.tryHold(claim, BYTES_WHILE_READING)) throw noRoom(topic);
       exchange.whenOver(() -> admission.historyPages.release(claim));
       var call = new Call(asked, read, claim, System.nanoTime(), exchange, false);
-      if (asked.sinceMillis.isEmpty()) ask(call);
+      if (asked.sinceMillis.isEmpty()) ask(call, standing);
       else search(call, head, asked.sinceMillis.getAsLong(), found -> ask(call.from(found)));
     }
   }
@@ -201,9 +201,12 @@ record Histories(
     throw Refusal.badRequest("limit is a whole number from 1 to 1000");
   }
 
-  /** The standing is read first, so that what it says is true of the page. */
   private void ask(Call call) {
-    Standing standing = freshness.of(call.read.topic().home());
+    ask(call, freshness.of(call.read.topic().home()));
+  }
+
+  /** The standing is read before the head and the page, so that what it says is true of them. */
+  private void ask(Call call, Standing standing) {
     topics.read(call.read, page -> loop.execute(admit(call, standing, page)));
   }
 
@@ -218,7 +221,8 @@ record Histories(
     try {
       switch (page) {
         case Page.Unavailable _ -> throw unreadable();
-        case Page _ when call.asked.start instanceof Start.Newest -> answerValue(call, page);
+        case Page _ when call.asked.start instanceof Start.Newest ->
+            answerValue(call, standing, page);
         case Page.Events(List<TopicEvent> events, Cursor head) ->
             answer(call, standing, events, head);
         case Page.Expired(Cursor head) ->
@@ -243,14 +247,16 @@ record Histories(
     call.exchange.answer(page(call.read.topic(), events, after, head, standing, call.isTruncated));
   }
 
-  private void answerValue(Call call, Page page) throws Refusal {
+  private void answerValue(Call call, Standing standing, Page page) throws Refusal {
     var latest = LatestValues.foundBy(call.read, page);
     if (latest == null) throw new Refusal(ErrorCode.NOT_READY, "the value has just changed; retry");
-    call.exchange.answer(value(latest));
+    call.exchange.answer(value(latest, standing));
   }
 
-  private static HttpReply value(Frame.Latest latest) {
-    return HttpReply.json(200, FrameJson.body(latest));
+  private static HttpReply value(Frame.Latest latest, Standing standing) {
+    var lagMillis = lagMillis(standing);
+    var state = Frame.State.of(standing.cutOff(), lagMillis);
+    return HttpReply.json(200, FrameJson.body(latest, state, lagMillis));
   }
 
   /** For a cursor that is ahead of the replica. False if it is not worth waiting for the home. */

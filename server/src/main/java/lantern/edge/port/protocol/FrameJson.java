@@ -72,9 +72,9 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
     };
   }
 
-  /** The same frame, as the body of a reply. */
-  public static JsonWriter body(Frame.Latest latest) {
-    return members(latest).close('}');
+  /** The same frame, as the body of a reply, with what a status frame would say beside it. */
+  public static JsonWriter body(Frame.Latest latest, Frame.State state, OptionalLong lagMillis) {
+    return members(latest).member("state", state).member("lag_ms", lagMillis).close('}');
   }
 
   public static FrameJson announcing(FrameJson next) {
