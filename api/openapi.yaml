@@ -92,11 +92,11 @@ paths:
         - $ref: "#/components/parameters/Topic"
       responses:
         "200":
-          description: The value, or why there is none.
+          description: The value, or why there is none, and how far this region is behind its home.
           content:
             application/json:
               schema:
-                oneOf: [{ $ref: schemas.yaml#/$defs/ValueFrame }, { $ref: schemas.yaml#/$defs/NoValueFrame }]
+                oneOf: [{ $ref: schemas.yaml#/$defs/ValueReply }, { $ref: schemas.yaml#/$defs/NoValueReply }]
         "429": { $ref: "#/components/responses/TryAgain" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/TryAgain" }

@@ -233,6 +233,30 @@ $defs:
       epoch: { $ref: "#/$defs/Epoch" }
       seq: { $ref: "#/$defs/Seq" }
       reason: { enum: [unused, expired, requested] }
+  ValueReply:
+    description: A `value` frame, with the `state` and `lag_ms` of a `status` frame.
+    type: object
+    required: [type, topic, epoch, seq, data, state, lag_ms]
+    properties:
+      type: { const: value }
+      topic: { $ref: "#/$defs/Topic" }
+      epoch: { $ref: "#/$defs/Epoch" }
+      seq: { $ref: "#/$defs/Seq" }
+      data: { $ref: "#/$defs/Data" }
+      state: { enum: [live, lagging, cut_off] }
+      lag_ms: { $ref: "#/$defs/Lag" }
+  NoValueReply:
+    description: A `no_value` frame, with the `state` and `lag_ms` of a `status` frame.
+    type: object
+    required: [type, topic, epoch, seq, reason, state, lag_ms]
+    properties:
+      type: { const: no_value }
+      topic: { $ref: "#/$defs/Topic" }
+      epoch: { $ref: "#/$defs/Epoch" }
+      seq: { $ref: "#/$defs/Seq" }
+      reason: { enum: [unused, expired, requested] }
+      state: { enum: [live, lagging, cut_off] }
+      lag_ms: { $ref: "#/$defs/Lag" }
   UnsubscribedFrame:
     description: No event or value of the topic follows.
     type: object
