@@ -18,6 +18,11 @@ final class Demand {
     long inside;
     private long offered;
     private long admitted;
+    private final boolean isMixed;
+
+    private Account(Party party) {
+      isMixed = party.isMixed();
+    }
   }
 
   private final Map<Party, Account> accounts = new HashMap<>();
@@ -32,7 +37,7 @@ final class Demand {
   }
 
   Account of(Party party) {
-    return accounts.computeIfAbsent(party, _ -> new Account());
+    return accounts.computeIfAbsent(party, Account::new);
   }
 
   int parties() {
@@ -40,7 +45,7 @@ final class Demand {
   }
 
   void noteOffered(Account account, long bytes) {
-    if (asksLittle(account)) offeredByTheLight += bytes;
+    if (asksLittle(account) || isOutshouted(account)) offeredByTheLight += bytes;
     account.offered += bytes;
     mostOffered = Math.max(mostOffered, account.offered);
   }
@@ -58,7 +63,12 @@ final class Demand {
    * parties are so many that they alone ask for more than is stored, none counts as light.
    */
   boolean isLight(Account account) {
-    return asksLittle(account) && offeredByTheLight < admittedInAll;
+    return isOutshouted(account) || (asksLittle(account) && offeredByTheLight < admittedInAll);
+  }
+
+  /** Many small projects are light in any case, while one project asks for twice their sum. */
+  private boolean isOutshouted(Account account) {
+    return account.isMixed && account.offered < mostOffered / 2;
   }
 
   boolean hasLight() {
