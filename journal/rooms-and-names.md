@@ -24,8 +24,19 @@ The port's connections stay in one package, since each knows its `Shard` and the
 
 | | 0.5.0 | Now | Goal |
 |---|---|---|---|
-| Control loops | 27 | 26 | 18 |
-| Failure detectors | 8 | 8 | 4 |
-| Budget types | 19 | 19 | 6 |
+| Control loops | 27 | 28 | 18 |
+| Failure detectors | 8 | 7 | 4 |
+| Budget types | 19 | At least 19 | 6 |
 
-These are the design review's counts, less what has gone since; the code was not counted afresh. The one loop is [the admission line's](a-window-for-any-commit-time.md). The budgets now take their sizes from [one plan](one-heap-plan.md), but their types are not merged. The counts leave out the outbox, which lost its sweep and gained a pulse, and the timers of seals and of the feature level, which steer nothing.
+All three goals were missed. The loops are the design review's, checked against the tree, and the new classes that steer by what they measure:
+
+| Question | 0.5.0 | Now |
+|---|---|---|
+| Admit? | 6 | 6: `AdmissionWindow`, which [took in the line's](a-window-for-any-commit-time.md), `ProposalQueueLimit`, `TopicThrottle`, `Brake`, `Turnstile`, and the new `Lobby` |
+| Wait? | 6 | 6: `PublishBeat`, `Rhythm`, `Cadence`, `SliceService`, `Upstream`, `Pressure` |
+| Is a link full? | 7 | 8: `RateControl`, `Egress`, `Comeback`, `Planner`, `ProbeSchedule`, `RoutePolicy`, `CarrierTrial`, and the new [`BacklogPace`](live-work-first.md) |
+| Who works? | 8 | 8: [`HostJudge`, `PullCapacity`, `Placement`](one-judge-of-hosts.md), `Duty`, `Chokes`, `Fanout`, `Failover`, and the new `Spreading` |
+
+An earlier count said 26: it took one loop off, and added none. The detectors are `FailureDetector`, which [replaced two](quiet-links.md), `Follower`, `FollowerStream`, `RemoteSources`, `Paths`, `Tunnels` and `Pipes`.
+
+The budgets now take their sizes from [one plan](one-heap-plan.md), but their types are not merged. The review did not list its 19, so they were not counted again; `TokenRates` and `KeptRoom` have come since. The counts leave out the outbox, which lost its sweep and gained a pulse, and the timers of seals and of the feature level, which steer nothing.

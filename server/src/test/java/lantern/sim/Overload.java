@@ -121,12 +121,7 @@ public final class Overload {
   /** Throws if a promise breaks, and otherwise gives its figures. */
   public static Map<String, Long> run(Scene scene, long seed) {
     var overload = new Overload(scene, seed);
-    Seeds.showProductLog(overload.world);
-    try (var _ = overload.world) {
-      return overload.play();
-    } catch (RuntimeException | AssertionError e) {
-      throw new AssertionError("seed " + seed + ": " + e.getMessage() + "; " + scene, e);
-    }
+    return Seeds.play(seed, scene, overload.world, overload::play);
   }
 
   private Map<String, Long> play() {

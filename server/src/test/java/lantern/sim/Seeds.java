@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
@@ -112,6 +113,16 @@ public final class Seeds {
       throw failure(seed, world, e);
     } finally {
       world.close();
+    }
+  }
+
+  /** Closes the world afterwards. A failure names the seed and the scene. */
+  static <T> T play(long seed, Object scene, World world, Supplier<T> script) {
+    showProductLog(world);
+    try (world) {
+      return script.get();
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("seed " + seed + ": " + e.getMessage() + "; " + scene, e);
     }
   }
 

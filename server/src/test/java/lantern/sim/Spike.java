@@ -85,12 +85,7 @@ public final class Spike {
   /** Throws if a promise breaks, and otherwise gives its figures. */
   public static Map<String, Long> run(Scene scene, long seed) {
     var spike = new Spike(scene, seed);
-    Seeds.showProductLog(spike.world);
-    try (var _ = spike.world) {
-      return spike.play();
-    } catch (RuntimeException | AssertionError e) {
-      throw new AssertionError("seed " + seed + ": " + e.getMessage() + "; " + scene, e);
-    }
+    return Seeds.play(seed, scene, spike.world, spike::play);
   }
 
   private Map<String, Long> play() {
