@@ -34,4 +34,4 @@ CI gained 10 seeds each of `configs`, `presence` and `revoking`, for 5 minutes o
 ## Two tests that had been given longer waits
 
 - **`StormTest`** slept 20 ms for each of 750 viewers. Handshakes and late wake-ups came on top, so the test took 20 to 29 s in CI, and its sockets allow 20. The starts now keep to a timetable of 15 s, which takes those delays in. The sockets have their 20 s again.
-- **The outbox's test of a full backlog** published 100,000 rows only to empty the backlog, and took 39 to 63 s with a wait of 60. It now checks the limit of 100,000 boards by the relay's metric, and deletes 99 rows in 100 as a second relay would. It has its one wait of 60 s again. Why those rows drained at under 3,000 a second was not found.
+- **The outbox's test of a full backlog** published 100,000 rows only to empty the backlog, and took 39 to 63 s with a wait of 60. It now checks the limit of 100,000 boards by the relay's metric, and deletes 99 rows in 100 as a second relay would. It has its one wait of 60 s again. A first version deleted them as a stranger, which starts a new generation, and failed one run in five. Why those rows drained at under 3,000 a second was not found.

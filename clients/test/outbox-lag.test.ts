@@ -1,6 +1,6 @@
 // What a relay does not know counts as late.
 
-import { equal, match } from 'node:assert/strict';
+import { equal, match, ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { answers, Cluster, end, freePort, until } from './cluster.ts';
@@ -23,7 +23,11 @@ async function relayStuckInScan(t: TestContext) {
   await rig.heartbeat();
   gate.hold(FULL_SCAN);
   await until('a scan is held', () => gate.isHolding);
-  return { gate, readyz: `http://${admin}/readyz` };
+  const knownBoards = async () => {
+    const metrics = await (await fetch(`http://${admin}/metrics`)).text();
+    return Number(/^lantern_outbox_waiting_boards{home="lisbon"} (.*)/m.exec(metrics)?.[1]);
+  };
+  return { gate, knownBoards, readyz: `http://${admin}/readyz` };
 }
 
 test('finds a row that an ORM gave no txid or an old one, with no scan of the whole outbox', async (t) => {
@@ -52,18 +56,21 @@ test('looks for restored rows in a new generation, however slow its last scan wa
 });
 
 test('boards that it had no room for count as late, until it has found them again', async (t) => {
-  const { gate, readyz } = await relayStuckInScan(t);
+  const { gate, knownBoards, readyz } = await relayStuckInScan(t);
   const pages = await rig.open(t, 'sydney', ['lisbon/crowd/bystander']);
   gate.hold(READ);
   await query(`insert into outbox
-    select 'lisbon/crowd/' || n, 1, '1' from generate_series(1, 100001) n`);
+    select 'lisbon/crowd/' || n, 1, '1' from generate_series(1, 110000) n`);
+  await until('it is full', async () => (await knownBoards()) === 100_000);
   await until('it is late', () => pages[0]?.state === 'lagging');
+  // As if another relay had sent them. Of the 1,100 that stay, about 100 had found no room.
+  await query(`set local lantern.relay = 'on';
+    delete from outbox where topic like 'lisbon/crowd/%' and topic not like '%00'`);
+  equal(await knownBoards(), 100_000);
   gate.release(READ);
-  // One wait for all the rows would judge the machine's speed.
-  for (let left = 90_001; left > 0; left -= 10_000) {
-    await until(`${left} rows are left`, async () => (await rig.waiting()) <= left);
-  }
-  equal(await rig.waiting(), 1, 'it has sent all that it knows of');
+  await until('it has sent all that it knows of', async () => (await knownBoards()) === 0);
+  const unknown = await rig.waiting();
+  ok(unknown > 0 && unknown < 200, `${unknown} rows are left`);
   await rig.heartbeat();
   await rig.heartbeat();
   equal(pages[0]?.state, 'lagging');
