@@ -15,6 +15,9 @@ import lantern.base.cluster.Topology;
 public final class Metronome {
   private static final long SHORTEST_NANOS = MILLISECONDS.toNanos(5);
 
+  /** For what a publisher waits for, since a publish crosses five such stages in a row. */
+  public static final long HURRIED_NANOS = MILLISECONDS.toNanos(2);
+
   private final long beatNanos;
   private long dueAtNanos = Long.MIN_VALUE;
 
@@ -25,6 +28,11 @@ public final class Metronome {
   /** A region with columns has a longer beat, since each one there costs packets of slices too. */
   public static Metronome of(Topology topology, Region region) {
     return new Metronome(SHORTEST_NANOS * (topology.columns(region).size() > 1 ? 2 : 1));
+  }
+
+  /** For a stage on a commit's path. A small region has few of those, and keeps its beat. */
+  public Metronome hurried() {
+    return new Metronome(beatNanos > SHORTEST_NANOS ? HURRIED_NANOS : beatNanos);
   }
 
   /** The next multiple of a period. Timers that are set by this share their wake-ups. */

@@ -43,7 +43,7 @@ public final class PublishInbox implements PublishService {
 
   public PublishInbox(Core core, Metronome beat, Runnable wake) {
     this.core = core;
-    this.beat = beat;
+    this.beat = beat.hurried();
     this.wake = wake;
   }
 

@@ -1,19 +1,17 @@
 package lantern.node.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static lantern.base.peer.Metronome.HURRIED_NANOS;
 
 import lantern.base.peer.Metronome;
 
 /**
  * When a replica reads its sockets, and which of its turns are whole. A turn costs about the same
  * whatever it finds, and among many neighbours some packet has always just come. So there the core
- * reads and runs everything once a beat. Its other turns only carry commits forward. See
- * journal/one-turn-a-beat.md.
+ * runs everything once a beat. Its other turns only carry commits forward, and it reads for those
+ * only while its home has some. See journal/one-turn-a-beat.md.
  */
 final class Rhythm {
-  /** How often it reads while it awaits answers, or moves a backlog. */
-  private static final long HURRIED_NANOS = MILLISECONDS.toNanos(2);
-
   /** Within one beat. Many more could overflow a socket's default buffer. */
   private static final int MANY_DATAGRAM_BYTES = 48 << 10;
 

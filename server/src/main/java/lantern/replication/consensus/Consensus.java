@@ -331,7 +331,10 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     return false;
   }
 
-  /** Whether a commit or an election here waits for what neighbours say. */
+  /**
+   * Whether a publish or an election waits for this replica to hear its neighbours. A lane whose
+   * last entry is a batch is about to bring that one's answers, or the next batch.
+   */
   public boolean awaitsAnswers() {
     for (var group : groups) {
       boolean awaits =
@@ -340,7 +343,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
             case Candidate _ -> true;
             case Leader leader -> !leader.isCommitted();
           };
-      if (awaits) return true;
+      if (awaits || group.log.last().kind() == Entry.Kind.BATCH) return true;
     }
     return false;
   }

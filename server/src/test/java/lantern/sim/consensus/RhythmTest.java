@@ -5,7 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import lantern.base.admission.Outcome;
 import lantern.base.peer.Service;
 import lantern.sim.Machine;
@@ -15,31 +18,21 @@ import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** In a region with columns, a replica reads what its neighbours send once in each 10 ms. */
+/** In a region with columns, what neighbours send waits for the beat, unless a publish would. */
 class RhythmTest {
   @AutoClose
   private final World world = World.running(Settings.of(5, 1).inColumns(), 1).runFor(ofSeconds(10));
 
   @Test
-  void aBusyFollowerReadsAboutOnceABeat() {
-    var follower = follower();
-    var readAtNanos = new HashSet<Long>();
-    int[] frames = {0};
-    world.watchers.add(
-        new Watcher() {
-          @Override
-          public void received(Machine from, Machine to, Service service, byte[] frame) {
-            if (!to.equals(follower) || service == Service.GATEWAY) return;
-            readAtNanos.add(world.time.nowNanos());
-            frames[0]++;
-          }
-        });
+  void aFollowerReadsAboutOnceABeatWhileOnlyAnotherHomeIsBusy() {
+    int reads = readsInTwoSeconds(1);
+    assertTrue(reads > 100 && reads < 250, reads + " reads");
+  }
 
-    world.author.start(ofMillis(1).toNanos());
-    world.runFor(ofSeconds(2));
-
-    assertTrue(frames[0] > 400, frames[0] + " frames");
-    assertTrue(readAtNanos.size() < 250, readAtNanos.size() + " reads");
+  @Test
+  void aFollowerReadsAtMostEveryTwoMillisWhileItsOwnHomeIsBusy() {
+    int reads = readsInTwoSeconds(0);
+    assertTrue(reads > 400 && reads <= 1000, reads + " reads");
   }
 
   /** A wake-up that was missed would leave a step to the next tick, up to 20 ms later. */
@@ -55,11 +48,46 @@ class RhythmTest {
     }
   }
 
+  @Test
+  void aPublishToABusyLaneWaitsForNoBeat() {
+    var follower = follower();
+    long startNanos = world.time.nowNanos();
+    for (int i = 0; i < 200; i++) {
+      assertInstanceOf(Outcome.Stored.class, world.publish(follower, world.topics.getFirst()));
+    }
+    long meanNanos = (world.time.nowNanos() - startNanos) / 200;
+    assertTrue(meanNanos < ofMillis(9).toNanos(), meanNanos + " ns");
+  }
+
+  /** Those of the large region's follower that reads most. */
+  private int readsInTwoSeconds(int busyRegion) {
+    var readAtNanos = new HashMap<Machine, Set<Long>>();
+    followers().forEach(it -> readAtNanos.put(it, new HashSet<>()));
+    world.watchers.add(
+        new Watcher() {
+          @Override
+          public void received(Machine from, Machine to, Service service, byte[] frame) {
+            if (service != Service.GATEWAY && readAtNanos.get(to) instanceof Set<Long> times)
+              times.add(world.time.nowNanos());
+          }
+        });
+    var door = world.in(busyRegion).getFirst();
+    var topics = world.topics.stream().filter(it -> it.home().equals(door.region)).toList();
+    for (int i = 0; i < 2000; i++) {
+      world.author.publish(door, List.of(world.author.draft(world.any(topics))), _ -> {});
+      world.runFor(ofMillis(1));
+    }
+    return readAtNanos.values().stream().mapToInt(Set::size).max().orElseThrow();
+  }
+
   private Machine follower() {
+    return followers().getFirst();
+  }
+
+  private List<Machine> followers() {
     var lanes = world.topology.lanes(world.in(0).getFirst().region);
     return world.in(0).stream()
         .filter(machine -> lanes.stream().noneMatch(it -> world.leaders(it).contains(machine)))
-        .findFirst()
-        .orElseThrow();
+        .toList();
   }
 }
