@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop that, under load, naps where no socket can wake it. Waking and flushing cost more
- * than a message does, so messages wait in the kernel for company. Timers are still on time.
+ * than a message does, so messages wait in the kernel for company.
  */
 final class PacedLoop extends SingleThreadIoEventLoop implements RestingLoop {
   private static final long PACE_NANOS = MICROSECONDS.toNanos(700);
@@ -27,7 +27,7 @@ final class PacedLoop extends SingleThreadIoEventLoop implements RestingLoop {
   private long restUntilNanos = Long.MIN_VALUE;
   private boolean hasRead = true;
   private long spentUntilNanos = System.nanoTime();
-  private volatile @Nullable Thread napping;
+  private volatile @Nullable Thread resting;
 
   PacedLoop(String name) {
     super(
@@ -53,30 +53,32 @@ final class PacedLoop extends SingleThreadIoEventLoop implements RestingLoop {
     restUntil(Long.MIN_VALUE);
   }
 
-  /** Has a task that was just handed over run without waiting for a nap to end. */
+  /** Has a task that was just handed over run without waiting for a rest to end. */
   void rouse() {
-    LockSupport.unpark(napping);
+    LockSupport.unpark(resting);
   }
 
   @Override
   protected int runIo() {
     long nowNanos = System.nanoTime();
     if (nowNanos < restUntilNanos) {
-      nap(restUntilNanos - nowNanos);
+      rest(restUntilNanos - nowNanos);
       nowNanos = System.nanoTime();
       if (nowNanos < restUntilNanos && !isShuttingDown()) return 0;
     }
     hasRead = true;
     spentUntilNanos =
         Math.clamp(spentUntilNanos, nowNanos - ROUNDS_AT_ONCE * PACE_NANOS, nowNanos) + PACE_NANOS;
-    if (spentUntilNanos > nowNanos) nap(Metronome.next(PACE_NANOS, nowNanos) - nowNanos);
+    // No task ends this nap, or each finished fsync and each worker would have a turn to itself.
+    if (spentUntilNanos > nowNanos)
+      LockSupport.parkNanos(Metronome.next(PACE_NANOS, nowNanos) - nowNanos);
     return super.runIo();
   }
 
-  private void nap(long nanos) {
-    // In this order, a task either is seen here or ends the nap.
-    napping = Thread.currentThread();
+  private void rest(long nanos) {
+    // In this order, a task either is seen here or ends the rest.
+    resting = Thread.currentThread();
     if (!hasTasks()) LockSupport.parkNanos(Math.min(nanos, deadlineNanos() - ticker().nanoTime()));
-    napping = null;
+    resting = null;
   }
 }
