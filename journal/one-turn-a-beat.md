@@ -96,7 +96,3 @@ Skipping lanes at rest did not win back [what the beat had cost](one-beat.md#aga
 ## Five regions
 
 In one run of five regions of 40, the core thread took 0.22 cores. A calm acknowledgement's p50 was 74 ms, against 47 in the run of 0.5.0. The generator spoiled that run, but the waits for beats are probably part of the rise. So whole turns have not been shown to pay for their delay. A beat of 5 ms has not been tried.
-
-## A seed that blamed the wrong party
-
-Seed 458 reported a second copy of a no-op entry. Its path took 104 ms, and then brought nothing for 718 ms. The puller asked another replica 341 ms into that silence, as the promise allows. But the last datagrams before it were stragglers from an earlier fault, and the judge took their 1,048 ms for the path's pace. `Lateness` now takes no pace from a datagram that was overtaken. Such a datagram still ends a silence, and the limit of 300 ms is unchanged.

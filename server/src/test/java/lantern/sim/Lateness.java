@@ -11,7 +11,6 @@ import java.util.Queue;
 final class Lateness {
   private final Queue<Long> unheardSentAtNanos = new ArrayDeque<>();
   private long heardAtNanos;
-  private long newestSentAtNanos;
   private long tripNanos;
 
   /** Something has been sent, or would have been if its sender were running. */
@@ -23,9 +22,6 @@ final class Lateness {
     while (unheardSentAtNanos.peek() instanceof Long nanos && nanos <= sentAtNanos)
       unheardSentAtNanos.remove();
     heardAtNanos = nowNanos;
-    // One that was overtaken shows how the path used to be.
-    if (sentAtNanos < newestSentAtNanos) return;
-    newestSentAtNanos = sentAtNanos;
     tripNanos = nowNanos - sentAtNanos;
   }
 

@@ -33,13 +33,4 @@ class LatenessTest {
 
     assertEquals(0, path.nanos(1000));
   }
-
-  @Test
-  void aDatagramThatWasOvertakenEndsASilenceButSetsNoPace() {
-    path.heard(900, 1000);
-    path.expect(950);
-    path.heard(100, 1100);
-
-    assertEquals(300, path.nanos(1400));
-  }
 }

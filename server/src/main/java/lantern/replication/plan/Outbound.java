@@ -167,7 +167,9 @@ final class Outbound {
         it.link.capacity.foundFull((double) it.inflow.rate(), nowMillis, nowNanos);
       }
     }
-    if (isEgressFull) egress.foundFull(total, meanNowMillis, nowNanos);
+    // Reports of different moments count twice what moved between links. An average does not.
+    double believed = Math.min(total, Math.max(egress.rate(), egress.peak()));
+    if (isEgressFull) egress.foundFull(believed, meanNowMillis, nowNanos);
   }
 
   /** A link with no queue clears the egress only once its region has reported the same moment. */

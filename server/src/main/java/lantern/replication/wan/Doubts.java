@@ -37,6 +37,8 @@ final class Doubts {
   private long highestAtNanos;
   private long highestTransitNanos;
 
+  private long overtakenNanos;
+
   Doubts(long firstNumber, StrayLoss strayLoss) {
     this.highest = firstNumber - 1;
     this.strayLoss = strayLoss;
@@ -47,7 +49,9 @@ final class Doubts {
    */
   void arrived(long number, long sentAtNanos, boolean hasQueued, long nowNanos) {
     expire(nowNanos);
+    overtakenNanos = 0;
     if (number <= highest) {
+      overtakenNanos = Math.max(0, highestAtNanos - highestTransitNanos - sentAtNanos);
       if (take(number) != null) strayLoss.noteOvertaken();
       return;
     }
@@ -63,6 +67,10 @@ final class Doubts {
     highest = number;
     highestAtNanos = nowNanos;
     highestTransitNanos = transitNanos;
+  }
+
+  long overtakenNanos() {
+    return overtakenNanos;
   }
 
   /** Nothing waits for it any more, but whether it comes still shows what the link does. */

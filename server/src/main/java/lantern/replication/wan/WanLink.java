@@ -84,6 +84,14 @@ public final class WanLink {
     return receiver.doubts.hasAny(receiver.rates.isFull(), isStrained, nowNanos);
   }
 
+  /**
+   * How long before the newest datagram the last to arrive was sent. The next may be as slow as
+   * that one, and so come this much later than promised.
+   */
+  public long overtakenNanos() {
+    return receiver == null ? 0 : receiver.doubts.overtakenNanos();
+  }
+
   /** When it was first heard after its last restart or long silence. */
   public long resumedAtNanos() {
     return resumedAtNanos;

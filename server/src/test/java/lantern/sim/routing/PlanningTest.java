@@ -10,11 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import lantern.KnownBug;
 import lantern.sim.Delays;
 import lantern.sim.Feeds;
 import lantern.sim.Figures;
@@ -59,32 +57,17 @@ class PlanningTest {
 
   @Test
   void everyReplicaCanSayWhatIsFull() {
-    for (long capacity : reportedEgressCapacities())
-      assertTrue(capacity >= 1.2 * FEED, capacity + " B/s");
-  }
-
-  @Test
-  @KnownBug("egress-capacity-overstated")
-  void andNoneOverstatesItsCapacity() {
-    for (long capacity : reportedEgressCapacities())
-      assertEquals(1.6 * FEED, (double) capacity, 0.4 * FEED);
-  }
-
-  /** Requires every replica to blame the home's egress, and none of its links. */
-  private List<Long> reportedEgressCapacities() {
     feeds.loadLanes(LISBON, FEED, EVEN);
     SharedCap.capEgress(world, world.in(LISBON), 2L * FEED);
     SharedCap.cap(world, world.in(VIRGINIA), world.in(SYDNEY), FEED / 4);
     feeds.run(12);
 
-    var capacities = new ArrayList<Long>();
     for (var machine : world.machines) {
       var found = RelayJudge.relay(machine).report().bottlenecks();
       var egress = found.stream().filter(it -> it.from().equals(feeds.home)).findFirst().get();
       assertNull(egress.to());
-      capacities.add(egress.capacity());
+      assertEquals(1.6 * FEED, (double) egress.capacity(), 0.4 * FEED);
     }
-    return capacities;
   }
 
   @Test

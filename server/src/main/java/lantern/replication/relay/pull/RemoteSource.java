@@ -128,7 +128,7 @@ final class RemoteSource {
   long dueAtNanos(long nowNanos) {
     long beatNanos = subscription == null ? 0 : subscription.beatNanos();
     if (beatNanos == 0) beatNanos = head.beatNanos();
-    long quietNanos = beatNanos + link.peerSlackNanos();
+    long quietNanos = beatNanos + link.peerSlackNanos() + link.overtakenNanos();
     var grant = link.inbound();
     if (grant.limited() || grant.queue() != RateGrant.Queue.SHORT) {
       quietNanos += Math.min(LOSS_RUN_BEATS * beatNanos, RelayTiming.LEASE_NANOS);
