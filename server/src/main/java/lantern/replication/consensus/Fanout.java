@@ -49,6 +49,10 @@ final class Fanout {
   private final Map<FollowerStream, FollowerStream> failedForwarders = new HashMap<>();
 
   private long usualCommitNanos;
+  private long lastCommitNanos;
+
+  /** Forwarders were chosen when nobody was prompt. They have until then to do better. */
+  private long triedUntilNanos = Long.MIN_VALUE;
 
   Fanout(Group group, Collection<FollowerStream> streams) {
     var topology = group.host.topology;
@@ -63,14 +67,14 @@ final class Fanout {
 
   /** An entry has committed, this long after it was written. */
   void noteCommit(long tookNanos) {
+    lastCommitNanos = tookNanos;
     usualCommitNanos += (Math.min(tookNanos, LATE_NANOS) - usualCommitNanos) / 8;
   }
 
   /** Takes those who are late out of the tree, and puts back those who are not. */
   void review(long nowNanos) {
     if (forwardersWanted == 0) return;
-    long slowNanos = Math.clamp(SLOW_IN_COMMITS * usualCommitNanos, MIN_SLOW_NANOS, LATE_NANOS);
-    for (var stream : order) stream.pace().judge(slowNanos, LATE_NANOS, nowNanos);
+    judge(nowNanos);
     for (var forwarder : List.copyOf(shares.keySet())) {
       if (!mayForward(forwarder, nowNanos)
           || isHoldingUp(forwarder, nowNanos)
@@ -88,6 +92,7 @@ final class Fanout {
       takeOut(stream, nowNanos);
       direct.remove(stream);
       shares.put(stream, new ArrayList<>());
+      if (stream.pace().isSlow()) triedUntilNanos = nowNanos + LATE_NANOS;
     }
     deal(nowNanos);
   }
@@ -98,11 +103,34 @@ final class Fanout {
   }
 
   /**
+   * When all answers are late, the cause is the leader, and more copies would make it later. So a
+   * follower is late only if it also takes twice as long as its forwarder. One that has none is
+   * held against the quickest forwarder.
+   */
+  private void judge(long nowNanos) {
+    long quickestNanos =
+        shares.keySet().stream().mapToLong(it -> it.pace().latestNanos(nowNanos)).min().orElse(0);
+    judge(direct, quickestNanos, nowNanos);
+    judge(shares.keySet(), quickestNanos, nowNanos);
+    shares.forEach((by, share) -> judge(share, by.pace().latestNanos(nowNanos), nowNanos));
+  }
+
+  private void judge(Collection<FollowerStream> streams, long otherTookNanos, long nowNanos) {
+    long slowNanos = Math.clamp(SLOW_IN_COMMITS * usualCommitNanos, MIN_SLOW_NANOS, LATE_NANOS);
+    slowNanos = Math.max(slowNanos, 2 * lastCommitNanos);
+    long lateNanos = Math.max(LATE_NANOS, 2 * otherTookNanos);
+    for (var stream : streams) stream.pace().judge(slowNanos, lateNanos, nowNanos);
+  }
+
+  /**
    * Sending directly does nothing for a follower that is slow by itself, and in a storm most are at
    * times. So a forwarder is kept while any of its share answers, unless another is always prompt.
    */
   private boolean isHoldingUp(FollowerStream forwarder, long nowNanos) {
     if (!forwarder.pace().isSlow()) return false;
+    if (nowNanos < triedUntilNanos
+        && (!(bestCandidate(nowNanos) instanceof FollowerStream next) || next.pace().isSlow()))
+      return false;
     return shares.getOrDefault(forwarder, List.of()).stream().allMatch(it -> it.pace().isSlow())
         || (bestCandidate(nowNanos) instanceof FollowerStream other
             && isSteady(other, nowNanos)
@@ -116,14 +144,18 @@ final class Fanout {
         && lanesSent(other) < FAIR_LANES;
   }
 
-  /** Of those who could become a forwarder: a prompt one with room, or else the least busy. */
+  /**
+   * Of those who could become a forwarder: a prompt one with room, or else the least busy. One that
+   * a forwarder may have held up comes last, and is still better than sending to everyone.
+   */
   private @Nullable FollowerStream bestCandidate(long nowNanos) {
     long forgottenNanos = nowNanos - REMEMBER_NANOS;
     return order.stream()
-        .filter(it -> !shares.containsKey(it) && !it.pace().isSlow() && mayForward(it, nowNanos))
+        .filter(it -> !shares.containsKey(it) && mayForward(it, nowNanos))
+        .filter(it -> !it.isSlowByItself())
         .min(
-            Comparator.comparing(
-                    (FollowerStream it) -> !isSteady(it, nowNanos) || lanesSent(it) >= FAIR_LANES)
+            Comparator.comparing((FollowerStream it) -> it.pace().isSlow())
+                .thenComparing(it -> !isSteady(it, nowNanos) || lanesSent(it) >= FAIR_LANES)
                 .thenComparingInt(Fanout::lanesSent)
                 .thenComparingLong(it -> Math.max(forgottenNanos, it.pace().slowAtNanos())))
         .orElse(null);

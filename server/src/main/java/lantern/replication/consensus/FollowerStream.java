@@ -132,6 +132,11 @@ final class FollowerStream {
     return isFit(nowNanos) && ack.willingToLead() ? nowNanos - fitSinceNanos : -1;
   }
 
+  /** It is slow to answer what it was sent directly, so no forwarder is to blame. */
+  boolean isSlowByItself() {
+    return pace.isSlow() && !isForwarded && nextPosition - 1 > ack.syncedThrough();
+  }
+
   Pace pace() {
     return pace;
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 final class Pace {
   private long timedPosition;
   private long timedSinceNanos;
+  private long tookNanos;
   private boolean isOwed;
   private boolean isSlow;
   private long slowAtNanos;
@@ -19,6 +20,7 @@ final class Pace {
   /** Call it whenever either position may have changed. */
   void note(long sentThrough, long syncedThrough, long nowNanos) {
     if (isOwed && syncedThrough < timedPosition) return;
+    if (isOwed) tookNanos = nowNanos - timedSinceNanos;
     timedPosition = sentThrough;
     timedSinceNanos = nowNanos;
     isOwed = syncedThrough < sentThrough;
@@ -29,6 +31,11 @@ final class Pace {
     isSlow = waitedNanos > slowNanos;
     if (isSlow) slowAtNanos = nowNanos;
     if (waitedNanos > lateNanos) lateAtNanos = nowNanos;
+  }
+
+  /** How long its last answer took, or the awaited one has taken, if that is longer. */
+  long latestNanos(long nowNanos) {
+    return Math.max(tookNanos, isOwed ? nowNanos - timedSinceNanos : 0);
   }
 
   /** When it was last judged. */

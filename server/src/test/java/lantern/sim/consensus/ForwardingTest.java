@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class ForwardingTest {
   private static final int EVENT_BYTES = 4000;
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(240);
 
   private record Copy(Machine from, Machine to) {}
 
@@ -127,6 +128,21 @@ class ForwardingTest {
       Arrays.sort(tookMillis);
       assertTrue(tookMillis[tookMillis.length * 9 / 10] < 10);
       assertTrue(fromLeader < 10 * tookMillis.length, fromLeader + " copies");
+    }
+  }
+
+  /** More copies would only make it later. */
+  @Test
+  void aLeaderThatIsLateItselfStillSendsFewCopies() {
+    try (var _ = start(40)) {
+      for (var machine : world.machines) {
+        if (!machine.equals(leader)) world.wires.path(leader, machine).extraNanos = LATE_NANOS;
+      }
+      publish(); // One late entry looks just like six frozen forwarders.
+      for (int i = 0; i < 30; i++) {
+        publish();
+        assertTrue(sentToBy(leader).size() <= 12, sentToBy(leader).size() + " copies of " + i);
+      }
     }
   }
 
