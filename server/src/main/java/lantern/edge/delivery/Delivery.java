@@ -29,7 +29,7 @@ public final class Delivery {
   public static final Duration JUDGES_WITHIN = Duration.ofMillis(1500);
 
   private static final int TICKS_PER_REVIEW = 5;
-  private static final int SAMPLE_EACH_ROUND = 6;
+  private static final int LAG_SAMPLE = 30;
 
   /** A larger event fills packets by itself, so holding it back would only make a burst. */
   private static final int PACKET_BYTES = 1400;
@@ -229,10 +229,17 @@ public final class Delivery {
     sampleLag();
   }
 
+  int sessions() {
+    return rounds.stream().mapToInt(Bag::size).sum();
+  }
+
+  Stream<Session> sample(int most) {
+    return rounds.stream().flatMap(round -> round.spread(most / TICKS_PER_REVIEW));
+  }
+
   private void sampleLag() {
     long[] sample =
-        rounds.stream()
-            .flatMap(round -> round.spread(SAMPLE_EACH_ROUND))
+        sample(LAG_SAMPLE)
             .flatMapToLong(session -> session.servedAsOfNanos().stream())
             .sorted()
             .toArray();

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.base.cluster.Topology;
 import lantern.edge.delivery.Delivery;
+import lantern.edge.delivery.Rehearsal;
 import lantern.edge.delivery.Tally;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.limits.Counters;
@@ -75,6 +76,7 @@ final class Shard {
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Runnable work = fatal(this::work);
   private final Pressure pressure;
+  private final Rehearsal rehearsal;
   private final boolean isForPublishers;
   private boolean hasAlarm;
   private volatile Tally tally = Tally.ZERO;
@@ -144,14 +146,8 @@ final class Shard {
             revoked,
             admission,
             loop);
-    this.delivery =
-        new Delivery(
-            parts.topics(),
-            parts.freshness(),
-            limits.tailsBytes(),
-            limits.replayBytes(),
-            this::wake,
-            System.nanoTime());
+    this.delivery = newDelivery(limits, 1);
+    this.rehearsal = new Rehearsal(delivery, () -> newDelivery(limits, 16), System.nanoTime());
     long recordBytes = parts.meters().connectionRecordBytes / limits.shards();
     this.ended = new EndedConnections(recordBytes / 3 * 2);
     delivery.keepRecords(parts.meters().usage, recordBytes / 3);
@@ -190,6 +186,16 @@ final class Shard {
     valve.pause();
     pipelines.addLast(valve);
     if (!woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
+  }
+
+  private Delivery newDelivery(PortLimits limits, int budgetDivisor) {
+    return new Delivery(
+        parts.topics(),
+        parts.freshness(),
+        limits.tailsBytes() / budgetDivisor,
+        limits.replayBytes() / budgetDivisor,
+        this::wake,
+        System.nanoTime());
   }
 
   private int replicasInCluster() {
@@ -233,6 +239,7 @@ final class Shard {
     lobby.work(Polls.areBehind(), nowNanos);
     for (int i = 0; i < STARTS_AT_A_TIME && !pipelines.isEmpty(); i++) pipelines.remove().unpause();
     more |= !lobby.isEmpty() || !pipelines.isEmpty();
+    more |= rehearsal.work(more, nowNanos);
     // The loop runs a plain task at once, and a scheduled one only after it has polled the sockets.
     if (more && !woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
     else if (delivery.isLingering()) nap();
