@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.seal.SealDesk;
 import lantern.base.topic.Topic;
@@ -257,6 +258,10 @@ public final class Session extends Bag.Member {
   /** It has only live events to send, and perhaps the answer to a round trip. */
   boolean isLive() {
     return requests.size() == 0 && paging.isIdle();
+  }
+
+  Stream<TopicFeed> feeds() {
+    return subscriptions.all().stream().map(it -> it.feed);
   }
 
   String project() {
