@@ -171,6 +171,7 @@ export type Span = Period &
     | { what: 'restored'; replicas: string[]; copiedAt: number } // Dead, and put back to then.
     | { what: 'isolated' } // One region has no link to any other.
     | { what: 'healthy' }
+    | { what: 'full'; replicas: string[] } // Their disks have no room.
     | { what: 'released'; region: string } // It has been cut off for max_hold, and all else is well.
     | { what: 'storm'; cohort: string } // These subscribers all came back as it began.
     | { what: 'pressed'; by: string; bystanders: string[] } // Topics whose clients do no wrong.

@@ -11,6 +11,27 @@ import { type AnswerCheck, seconds } from './check.ts';
 import { push } from './ledger.ts';
 import { asked, nameOf, walk } from './walk.ts';
 
+/** For a replica that has room again to catch up, as after any repair. */
+const CATCH_UP_MS = 3000;
+
+/** It was told to use another replica, by one that could not store what its neighbours had. */
+function isSentFromFullDisk(run: Run, { replica, until, closedWith, frames }: Connection): boolean {
+  const last = frames.at(-1);
+  const isTold =
+    closedWith === 1013 ||
+    (closedWith === 0 && last?.type === 'error' && last.error === 'overloaded' && !last.topic);
+  return (
+    isTold &&
+    run.spans.some(
+      (span) =>
+        span.what === 'full' &&
+        span.replicas.includes(replica) &&
+        span.at <= until &&
+        until <= span.until + CATCH_UP_MS,
+    )
+  );
+}
+
 /**
  * Whether a subscription with no cursor starts at its replica's latest event. An event stream fixes
  * every topic's start for its first id, so a head may have moved by the time that it is sent.
@@ -215,11 +236,13 @@ export const EVENT_CHECKS: AnswerCheck[] = [
   },
   {
     name: 'not-dropped',
-    promise: 'a replica that stays up drops no reader, however slow',
+    promise: 'a replica that stays up drops no reader, however slow, unless its disk is full',
     answers(ledger, expect) {
       for (const connection of ledger.run.connections.filter(({ frames }) => frames.length)) {
         const holds =
-          connection.closedWith === undefined || ledger.isAway(connection.replica, connection);
+          connection.closedWith === undefined ||
+          ledger.isAway(connection.replica, connection) ||
+          isSentFromFullDisk(ledger.run, connection);
         const { closedWith, until } = connection;
         expect(
           holds,

@@ -1,5 +1,5 @@
 import { execFile } from 'node:child_process';
-import { mkdir, open, readdir, rm, stat, statfs, truncate } from 'node:fs/promises';
+import { mkdir, open, readdir, rename, rm, stat, statfs, truncate } from 'node:fs/promises';
 import { join } from 'node:path';
 import { promisify } from 'node:util';
 import type { Random } from '../random.ts';
@@ -43,6 +43,9 @@ export class Disk {
     // The path exists only inside this machine's own tmpfs, so it can name no other file system.
     await exec('xfs_io', ['-x', '-c', 'shutdown', this.#volume]);
     await exec('umount', [this.#volume]);
+    // While any namespace still holds the dead file system, the same device would mount that again.
+    await exec('cp', ['--sparse=always', this.#device, `${this.#device}.new`]);
+    await rename(`${this.#device}.new`, this.#device);
     await this.#mountVolume();
     for (const name of await readdir(this.sharedMemory)) await rm(join(this.sharedMemory, name));
   }

@@ -134,9 +134,11 @@ export class Faults {
 
   /** They do not count as away either. */
   async fullDisks(replicas: Replica[], meanwhile: () => Promise<unknown>): Promise<void> {
+    const at = now();
     await each(replicas, (replica) => this.#note('full disk', replica.id) && replica.disk.fill());
     await meanwhile();
     await each(replicas, (replica) => replica.disk.makeRoom());
+    this.run.spans.push({ what: 'full', replicas: replicas.map(({ id }) => id), at, until: now() });
   }
 
   /** Sets every wall clock wrong, by seconds to a year either way. */
