@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.KnownBug;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Topic;
@@ -30,7 +29,6 @@ class LoneDamageTest {
   }
 
   @Test
-  @KnownBug("damaged-home-of-one")
   void andDoesNotTellPublishersThatItIsOverloaded() {
     var home = restartDamaged(2);
 
