@@ -6,11 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import lantern.base.config.HeapPlan;
 import lantern.base.fairness.Holdings.Owner;
 import org.junit.jupiter.api.Test;
 
 class HeldPagesTest {
-  private final HeldPages pages = new HeldPages(2 << 20);
+  private HeldPages pages = new HeldPages(2 << 20);
   private final List<String> dropped = new ArrayList<>();
 
   @Test
@@ -22,6 +23,14 @@ class HeldPagesTest {
     assertFalse(tryHoldPage("colleague"));
     assertFalse(tryHoldPage("greedy"));
     assertEquals(List.of("greedy"), dropped);
+  }
+
+  @Test
+  void aSmallHeapHasRoomForThreeOfAColleaguesPages() {
+    pages = new HeldPages(HeapPlan.ofReplica(124 << 20, 4).bytes(HeapPlan.Budget.HISTORY_PAGES));
+    for (int i = 0; i < 100; i++) tryHoldPage("greedy");
+
+    for (int i = 0; i < 3; i++) assertTrue(tryHoldPage("colleague"));
   }
 
   private boolean tryHoldPage(String user) {
