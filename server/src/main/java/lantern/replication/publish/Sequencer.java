@@ -153,7 +153,8 @@ final class Sequencer {
     var beingPrepared = preparing == null ? List.<Proposal>of() : proposalsIn(preparing.places);
     if (isStuck || beingPrepared.stream().anyMatch(isLate)) abandonBatch();
     firstDeadlineNanos = nowNanos + PREPARE_NANOS;
-    var why = isHomeLost ? Refused.HOME_UNREACHABLE : Refused.OVERLOADED;
+    boolean isDamaged = lane.log().damagedPosition().isPresent() && lane.asOfNanos().isEmpty();
+    var why = isHomeLost || isDamaged ? Refused.HOME_UNREACHABLE : Refused.OVERLOADED;
     for (var proposal : waiting.takeIf(isLate.or(_ -> isStuck))) {
       proposal.refuse(isFull ? Refused.NO_DISK_SPACE : why);
     }
