@@ -164,7 +164,9 @@ public final class HeapPlan {
     return switch (budget) {
       case PUBLISHES -> REQUESTS_BYTES;
       case INPUT -> REQUESTS_BYTES * portThreads();
-      case HISTORY_PAGES, HALF_SENT_FRAMES, REPLAY_PAGES -> 2 * MIB;
+      // A user who shares it with a greedy one still has room for three of the largest pages.
+      case HISTORY_PAGES -> (heapBytes > 100 * MIB ? 6 : 2) * MIB;
+      case HALF_SENT_FRAMES, REPLAY_PAGES -> 2 * MIB;
       case REVOCATIONS, SUPPORT, ROOMS -> MIB / 8;
       default -> LEAST_BYTES;
     };
