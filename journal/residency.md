@@ -21,6 +21,19 @@ A `write_only` region could safely carry the publishes of a home with no list. T
 
 An unlisted region's revocations could safely pass through another unlisted region. But that region would have to offer a route, and a listed region with a stale file could then take it. So it offers none.
 
+## Stale files and missed orders
+
+[An outside test](outside-test-of-residency.md) restarted an unlisted replica on an old, wider file, and later one of the home. Mending each file left the narrower list only pending, so events reached the unlisted region's disk. Two replicas that were down during an order leaked in the same way.
+
+| Option | Verdict |
+|---|---|
+| A wider list waits for an order too | Not built. A changed file is promised to be taken up by itself, and a missed order would still leak |
+| A start never widens a list | Not built. A replica that was down during a real widening would stay narrow, and a running one could still be given an old file |
+| Narrow whenever another replica is narrower | Not built. A replica that missed a widening would delete the others' copies |
+| **Ask the other replicas, and count the orders** | Chosen |
+
+It has two costs. A replica that starts while a region is silent waits up to 3 s for it. A wider list waits for a silent region that it concerns, or for an order. Replicas that hear nobody who had the order still cannot know of it.
+
 ## Beside 0.5.0
 
 The first idea was to refuse every publish to a home with a list until the feature level had risen. A new cluster reaches that level only once all its regions have formed, so one late region would have stopped the home. The refusal now starts only once an older process has been heard.
