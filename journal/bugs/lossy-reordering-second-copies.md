@@ -12,8 +12,10 @@
 
 **Cost.** On a lossy link with room, a loss that parity cannot rebuild is repaired 300 ms later.
 
+**A second fix.** "Lately" was as long as the link kept its limit, which is 30 s after the cap has gone. It is now 2 s from the last time that the link had to slow down. Three seconds after a cap was lifted, 64,634 bytes had crossed twice, and now none do.
+
 **Left.** In those two cases, a datagram that is overtaken by over 15 ms can still be requested again.
 
-**Test.** `AwkwardLinkTest#evenIfTheLinkLosesOthers`. `#evenIfItHasLatelyBeenFull` is marked.
+**Test.** `AwkwardLinkTest#evenIfTheLinkLosesOthers` and `#evenIfItHasLatelyBeenFull`.
 
 **Probably the same.** In `lasting` seed 4503437, one of 800, an entry of 40 pieces crossed a link with 10 ms of jitter, and all arrived within 10 ms. The puller requested the last two under a millisecond before they came, and the sender repeated one. Why neither the resequencer's 15 ms nor the doubt about gaps held that request back was not found. `HeavySeedsTest` has it, marked.

@@ -68,6 +68,19 @@ class HealingTest {
     for (long seed = 1; seed <= 6; seed++) assertBelow(LONG_CUT_MILLIS, p99AfterCut(seed, 10, 30));
   }
 
+  /** The floor is the backlog over the nine feeds that the link has to spare. */
+  @Test
+  void aCutOfFiveMinutesHealsWithinTwiceItsFloor() {
+    int feed = FEED / 10;
+    feeds = new Feeds(Settings.of(3, 3).withLanes(4), LISBON, SYDNEY).loadUnevenly(feed);
+    far = 1;
+    try (var world = feeds.world) {
+      SharedCap.cap(world, world.in(LISBON), world.in(far), 10L * feed);
+      heal(300);
+      assertBelow(2 * 300_000 / 9, millisUntilLive());
+    }
+  }
+
   private long p99AfterCut(long seed, double room, int cutSeconds) {
     this.seed = seed;
     start(LISBON, SYDNEY);

@@ -18,12 +18,12 @@ class StragglerTest {
     var feeds = new Feeds(Settings.of(1, 1, 1).withLanes(1), LISBON, VIRGINIA, OREGON).load(40_000);
     try (var world = feeds.world) {
       delay(feeds, 1000, 150);
-      delay(feeds, 0, 850);
+      delay(feeds, 0, 950);
       feeds.change(LISBON, OREGON, path -> path.loss = 1);
       world.runFor(ofMillis(250));
       // The stragglers themselves were over 300 ms late, so their pieces have come another way.
       long stragglers = world.relayJudge.secondCopies();
-      world.runFor(ofMillis(300));
+      world.runFor(ofMillis(225));
       feeds.change(LISBON, OREGON, path -> path.loss = 0);
       feeds.run(3);
 
