@@ -60,6 +60,17 @@ Eight draws of the marked scene, with turns of 1 ms. The first row has six.
 
 Each flow has its own ceiling, so a puller gets round it by asking more regions. The third try meets the limit, but it slowed four of five `recovery` seeds, and made one of them late. None was kept. A cure needs one budget for each egress.
 
-**Cost** of the ceiling. The returning region is live a second or two later where an egress has a known limit. The 18 `recovery` seeds that passed both before and after used 46% of their time allowed, on average, in place of 41%. Their draws shift with any change, so that is rough.
+## A ceiling from the plan
+
+Each flow's ceiling was also held to the tightest known egress's capacity over its planned load, or to 1.25 if that is more. Five draws of the marked scene:
+
+| Try | The others' worst lag, ms |
+|---|---|
+| As it is | 1,339; 1,349; 1,524; 1,705; 2,410 |
+| With the plan's ceiling | 786; 1,014; 1,213; 1,321; 2,234 |
+
+The median is just under the limit, and two draws still miss it. Its cost to the returning region and to `recovery` seeds was not measured, so it was not kept. It is the best lead so far.
+
+**Cost** of the ceiling that was kept. The returning region is live a second or two later where an egress has a known limit. The 18 `recovery` seeds that passed both before and after used 46% of their time allowed, on average, in place of 41%. Their draws shift with any change, so that is rough.
 
 **Test.** `SharedEgressTest#theOtherRegionsStayLive`. `#alsoWithLessToSpare` is marked.

@@ -37,4 +37,6 @@ On real processes, with one sender, three receivers and one run each on busy cor
 
 **Left.** Each sender's first trial still takes 5 to 8 s, so a region is about 12 s behind once.
 
+**An earlier trial, not kept.** A period that loses over 4% counted even at a rising rate, and one such period began a trial. The marked test then passed, but four others failed. In two of them TCP won where UDP was as good, probably since one period understates what UDP carries alone. With two periods the marked test still passed, and three failed. The marked test's rate rises by half each second, as does that of `aSenderWhoseRateIsStillRisingIsLeftAlone`, which must get no trial. So rate and loss alone can hardly meet both.
+
 **Test.** In `CarrierTrialTest`: `busyHostsAreNoQueue`, `norAreVeryBusyOnesIfTheDatagramsMeetNone`, `aRateThatSwingsIsNotRising`, `udpThatOnlyRisesToAnotherLimitInATrialIsLeft` and `policedUdpMovesToTcpThoughBothLoseAFewPackets`. `aLinkThatQueuesForTcpTooIsLeftAlone` now queues the datagrams as well, as its name says. The last two fixes have `aPairThatWasIdleForAWhileNeedsNoSecondTrial`, `oneTrialServesForAWholeRegion` and `aTrialThatTheLanesLeaveDoesNotPutOffTheNext`. `aFirstTrialEndsBeforeTheFeedIsTwoSecondsBehind` is marked.

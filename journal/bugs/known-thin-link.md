@@ -18,6 +18,8 @@
 
 A later measurement gave events 17 kB/s. On a link of 70 kB/s they got about 30, and the region stayed 10 s behind. So the test needs control to shrink to about a third.
 
-**Why it is not fixed.** Control would have to shrink by more than half. Most of it is the four polls a second on each of nine flows. Slowing those on a thin link means lengthening the 1 s lease and the times after which a source is silent, at both ends at once, and a replica of the previous release would not. No change was tried.
+**Why it is not fixed.** Control would have to shrink by more than half. Most of it is the four polls a second on each of nine flows. Slowing those on a thin link means lengthening the 1 s lease and the times after which a source is silent, at both ends at once, and a replica of the previous release would not.
+
+**Tried, and not kept.** Control messages waited 200 ms to share a datagram, on every link. The region was then 18.2 s behind, against 18.3, in one run each. So fewer headers alone gain nothing.
 
 **Test.** `AwkwardLinkTest#aThinLinkCarriesAFeedOfThreeFifthsOfItsRate`, still marked.

@@ -12,10 +12,18 @@
 
 **Cost.** On a lossy link with room, a loss that parity cannot rebuild is repaired 300 ms later.
 
-**A second fix.** "Lately" was as long as the link kept its limit, which is 30 s after the cap has gone. It is now 2 s from the last time that the link had to slow down. Three seconds after a cap was lifted, 64,634 bytes had crossed twice, and now none do.
-
 **Left.** In those two cases, a datagram that is overtaken by over 15 ms can still be requested again.
 
-**Test.** `AwkwardLinkTest#evenIfTheLinkLosesOthers` and `#evenIfItHasLatelyBeenFull`.
+**Tried since, and not kept.** "Lately full" lasts as long as the link's limit, which is 30 s after a cap has gone. Two shorter meanings were run once each.
+
+| Lately full means | Bytes that cross twice in the marked test | p99 behind a policer, where 750 ms is allowed |
+|---|---|---|
+| It has a limit, as now | 64,634 | Passes |
+| It had to slow down within 2 s | 0 | 880 ms |
+| That, or its rate held the sender back within 1 s | 10,939 | No figure |
+
+A policer and a link that loses and reorders look alike until the missing datagram comes. So each rule trades one's delay for the other's second copies.
+
+**Test.** `AwkwardLinkTest#evenIfTheLinkLosesOthers`. `#evenIfItHasLatelyBeenFull` is marked.
 
 **Probably the same.** In `lasting` seed 4503437, one of 800, an entry of 40 pieces crossed a link with 10 ms of jitter, and all arrived within 10 ms. The puller requested the last two under a millisecond before they came, and the sender repeated one. Why neither the resequencer's 15 ms nor the doubt about gaps held that request back was not found. `HeavySeedsTest` has it, marked.

@@ -8,6 +8,6 @@ It takes a home that has lost a majority of its disks, which the promises do not
 
 **Cause.** A piece names its place in the lane, and not its history. So pieces of two histories cannot be told apart until an entry is whole.
 
-**Not tried.** Keeping whole entries of the lane's epoch would mend those three seeds, but not parts of entries, nor a new piece whose place a lost one holds. A cure needs each piece to name its history, which changes the peer format.
+**Tried, and not kept.** After a failed check, the puller kept the whole entries of its lane's epoch. The marked test had 5 second copies with that and 5 without, and why was not traced. It could in no case save parts of entries, nor a new piece whose place a lost one holds. A cure needs each piece to name its history, which changes the peer format.
 
 **Test.** `LostHistoryPiecesTest#andFetchesNoneOfThatTwice`, marked.

@@ -94,11 +94,6 @@ final class RateControl {
         gauge.extraDelayNanos());
   }
 
-  /** A flow that presses on a limit meets it again within a few rounds. */
-  boolean wasLatelyFull(long nowNanos) {
-    return limited && nowNanos - backedOffAtNanos < 4 * LONG_ROUND_NANOS;
-  }
-
   /** Whether the network held back waiting bytes in the last window. */
   boolean isFull() {
     return full;

@@ -80,8 +80,7 @@ public final class WanLink {
   /** Whether some datagram that has not come may only have been overtaken. */
   public boolean isInDoubt(long nowNanos) {
     if (receiver == null) return false;
-    boolean isStrained =
-        receiver.rates.wasLatelyFull(nowNanos) || receiver.gauge.hostsMayDropMany();
+    boolean isStrained = receiver.grant.limited() || receiver.gauge.hostsMayDropMany();
     return receiver.doubts.hasAny(receiver.rates.isFull(), isStrained, nowNanos);
   }
 

@@ -77,7 +77,8 @@ class HealingTest {
     try (var world = feeds.world) {
       SharedCap.cap(world, world.in(LISBON), world.in(far), 10L * feed);
       heal(300);
-      assertBelow(2 * 300_000 / 9, millisUntilLive());
+      for (int second = 1; feeds.worstLagMillis(world.in(far), 1) >= 1000; second++)
+        assertBelow(2 * 300_000 / 9, 1000L * second);
     }
   }
 

@@ -83,6 +83,7 @@ class AwkwardLinkTest {
   }
 
   @Test
+  @KnownBug("lossy-reordering-second-copies")
   void evenIfItHasLatelyBeenFull() {
     begin(1, LISBON, VIRGINIA);
     feeds.loadUnevenly(4 * FEED).change(0, 1, path -> path.loss = 0.01);
