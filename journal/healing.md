@@ -57,3 +57,7 @@ before f51dce72. Nothing was run at 150,000 events a second.
   about one seed of four, and once 2.4 s.
 - Only the replica that sends the backlog can hold it back, so another replica's live flows rely on
   the receivers alone.
+
+## A cut of five minutes
+
+In the simulator, Sydney was cut off for 300 s from a feed of 200 kB/s, on a link of ten times that, between two regions of three. The floor is the backlog over the spare rate, which is 33 s if headers cost nothing. All its replicas had been under 1 s behind for a whole second after 43 s, in both of two seeds. That is 1.3 times the floor, and `HealingTest` allows twice. It was not run on real processes.

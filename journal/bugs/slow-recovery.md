@@ -34,4 +34,6 @@ Turns in proportion to each lane's rate had been tried before, and made six seed
 
 **Cost.** More lanes may move while a home returns, other homes' too.
 
+**Cause 3, tried and not kept.** While its parent would serve, a puller requested no hole over a link that the plan finds crowded. Seed 15115023 then took 19.8 s of 14.3. Without that, on the same build, it took 85% of its time. Each is one run, without the overload part. That pass may be the draw's luck, so the seed stays marked.
+
 **Test.** `PlannerTest`, `RateControlTest`, and `HeavySeedsTest`, in which 15115023 is still marked.
