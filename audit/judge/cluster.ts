@@ -110,5 +110,6 @@ export const CLUSTER_CHECKS: Check[] = [
   probed('small-packets', 'feeds stay on UDP where packets are of 1,280 bytes at most'),
   probed('revoked', 'a revoked user is out everywhere within 1 s plus the lag, and stays out'),
   probed('rosters', 'rosters are right within 10 s of a change, and keep a lost tab for 30 s'),
+  probed('values', 'a watcher ends with the newest or the kept value, and its numbers only rise'),
   probed('staging', 'the audit put on the load and the faults that it meant to'),
 ];

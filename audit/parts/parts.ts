@@ -14,6 +14,7 @@ import { playRepair } from './repair.ts';
 import { playRestore, RESTORED_HOME } from './restore.ts';
 import { playTrees } from './trees.ts';
 import { playUpkeep } from './upkeep.ts';
+import { playValues } from './values.ts';
 
 interface Part {
   settings: Omit<Settings, 'part' | 'seed'>;
@@ -127,6 +128,14 @@ export const PARTS = {
     blueprint: { ...USUAL, hasExactClocks: true },
     play: playPeople,
   },
+  values: {
+    settings: {
+      ...settings({ lisbon: 3, sydney: 3 }, 6000),
+      gateways: gateways({ lisbon: 1, sydney: 1 }),
+    },
+    blueprint: USUAL,
+    play: playValues,
+  },
   upkeep: {
     settings: settings({ lisbon: 5, sydney: 1 }),
     blueprint: { ...USUAL, hasTls: true, links: 'named', hasExactClocks: true },
@@ -144,6 +153,6 @@ export const SCHEDULE: PartName[][][] = [
     ['links', 'gateways', 'idle'],
     ['pressure', 'pressure-tls', 'repair'],
   ],
-  [['crowd'], ['trees']],
+  [['crowd'], ['trees'], ['values']],
   [['columns']],
 ];
