@@ -142,6 +142,7 @@ export const PROBED = [
   'small-packets',
   'revoked',
   'rosters',
+  'values',
   'staging',
 ] as const;
 export type ProbedPromise = (typeof PROBED)[number];

@@ -274,6 +274,7 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   'small-packets': wrongProbe('small-packets'),
   revoked: wrongProbe('revoked'),
   rosters: wrongProbe('rosters'),
+  values: wrongProbe('values'),
   staging: wrongProbe('staging'),
 };
 
