@@ -167,3 +167,15 @@ Two seeds ran at once on a virtual machine of 32 cores, with 16 each. The second
 | `no-second-copy` | First | 1,301 bytes crossed twice on capped links, and 2,341 while UDP was policed |
 | `not-held-back` | Second | While a region caught up, others lacked events for 5 s and more, during stalls of about 4 s |
 | `staging` | Both | Too few sockets finished their TLS handshakes in time, so those scenes were too mild |
+
+## On the way to 0.6.0
+
+Single parts ran on four saturated cores, so their times say nothing.
+
+**The I/O errors could be the audit's own.** While another mount namespace holds a file system that was shut down, mounting its device again gives the same dead one. A script that held a volume so got `EIO` on its next file. The audit now mounts a copy of the device. The same script could then write, and had lost only its unsynced file.
+
+**`undisturbed`** broke 9 times in `pressure`, on seed 8101. Each was a 429 for a large page of history, beside a user who never read theirs. A heap of 128 MiB had about 2 MiB for pages, so a bystander's second page made it the heavier user. Such a heap now has 6 MiB. The flood of one topic got no bystander refused in that run.
+
+**`not-dropped`** now allows a replica to send readers away while its own disk is full. Keeping them would leave them without events that a neighbour has. In `expiry`, on seed 8102, 20 readers were closed in that scene, all by such replicas. Two had stopped reading, and saw 1006 in place of 1013. The check still breaks on those.
+
+`expiry` on seed 8101 shared its four cores with a build. Its replicas still lagged 90 s after the calm scene, so the audit gave up, and `recovery` and `delivered` broke. With the cores to itself, seed 8102 held both. Its 12 nodes took 3.2 cores when calm.

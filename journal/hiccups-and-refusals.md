@@ -65,3 +65,21 @@ That run had the changes above, other changes, and other hosts. It refused nothi
 With both, 18 of 20 `overload` seeds passed, against 19 before them. The failures were well too late, as above.
 
 Three real replicas on one core each were then offered 73,000 publishes a second for 5 s, each on a new connection. Three runs of each build took turns on a quiet machine. Of a nominal 29,300 a second, 0.5.0 stored 72, 82 and 75% in time, and this build 76, 87 and 71%. Both stored the whole load afterwards. One run on a busy machine, with one core for the generator, stored nothing in or after the spike. It had no control.
+
+## A flood beside many small projects
+
+On 40 real hosts, one project's flood of 150,000 events a second got 99,000 of the others' publishes refused in 20 s. The others were 5,000 projects, which sent 30,000 a second in mixed arrays. A door counts all such arrays as one party, and that party was too large to be light.
+
+`SmallProjectsTest` models one door with those proportions. The table gives the small projects' refused arrays, of about 2,500 during the flood.
+
+| Capacity, over their rate; a commit's time | Before | They ask little while one project asks for twice their sum | They are then light, even if the home stores less than they ask (chosen) |
+|---|---|---|---|
+| 1.5; 50 ms | 846 | 2 | 2 |
+| 2; 150 ms | 1,381 | 115 | 25 |
+| 1.5; 300 ms | 1,742 | 1,052 | 230 |
+| 3; 400 ms | 1,133 | 270 | 171 |
+| 1.3; 500 ms | 1,849 | 1,511 | 469 |
+
+Many of the rest come in the flood's first 4 s, when it has filled a calm door's window. The real run also had acknowledgements of 3 s, which this change does not address.
+
+Twenty new `overload` seeds then gave 18 passes, as before. Both failures had five replicas and one project. In 94100006 a quiet project was not stored in time, and 94100014 stored 49% of its capacity in time. Neither was traced.

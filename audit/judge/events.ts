@@ -15,11 +15,11 @@ import { asked, nameOf, walk } from './walk.ts';
 const CATCH_UP_MS = 3000;
 
 /** It was told to use another replica, by one that could not store what its neighbours had. */
-function isSentFromFullDisk(run: Run, { replica, until, closedWith, frames }: Connection): boolean {
-  const last = frames.at(-1);
-  const isTold =
-    closedWith === 1013 ||
-    (closedWith === 0 && last?.type === 'error' && last.error === 'overloaded' && !last.topic);
+function isSentFromFullDisk(run: Run, connection: Connection): boolean {
+  const { replica, transport, closedWith, slow, at, until } = connection;
+  // An event stream has no close code. A reader that pauses may learn of its close much later.
+  const isTold = closedWith === (transport === 'sse' ? 0 : 1013);
+  const earliest = slow ? at : until;
   return (
     isTold &&
     run.spans.some(
@@ -27,7 +27,7 @@ function isSentFromFullDisk(run: Run, { replica, until, closedWith, frames }: Co
         span.what === 'full' &&
         span.replicas.includes(replica) &&
         span.at <= until &&
-        until <= span.until + CATCH_UP_MS,
+        earliest <= span.until + CATCH_UP_MS,
     )
   );
 }
