@@ -2,7 +2,7 @@
 
 ## The problem
 
-A process's first storm takes up to twice as long as its third. The compiler takes 350 to 750 µs for each returning viewer, and the code that waits for it is slower too. **Nothing here has solved that.**
+A process's first storm takes up to twice as long as its third. The compiler takes 350 to 750 µs for each returning viewer, and the code that waits for it is slower too. Only [a rehearsal on the real logs](#a-rehearsal-on-the-real-logs) has paid, and it does not solve that.
 
 ## Method
 
@@ -54,8 +54,6 @@ At first each wave waited for `live`, and the whole took 24 to 30 s. Waiting for
 
 So it helps only a replica that has had no viewers. It was off unless `-Dlantern.warmUp=true`, and is now removed; 4abd206d has the code. It runs none of the log, the index, replay or consensus. Code that was compiled for its stand-ins is probably thrown away when the real ones come.
 
-**Not tried:** replaying real topics in the background, or a whole replica in the rehearsal.
-
 ## Where a warm storm's time goes
 
 One profile of a third storm, as shares of about 4,300 samples on the port's threads:
@@ -91,3 +89,41 @@ Eight arms ran side by side on febee4ec, each a replica with two cores, one of t
 In a spoiled arm the client counted a few unexpected frames, and waited 20 s before its storm. Their text was not kept. The same counts were reproduced by pausing the home: the client learns epochs only from acknowledgements, so it sent cursors with none, and rightly got `bad_cursor`.
 
 **The default stays.** Compiling eagerly makes no first storm shorter. It compiles only for classes that have been used, and it leaves methods in the interpreter while they queue. The late nice gains 6 to 17%, but a replica whose first load comes after that moment would be the one that failed the soak.
+
+## A rehearsal on the real logs
+
+**A ready replica has not compiled its code for a storm, or for leading a lane.** The cache holds classes and profiles, and no machine code. On 40 real replicas the compilers took 0.5 core in the first 5 s of load. They took 0.2 in a storm a minute later, against 0.07 when calm.
+
+Calm traffic already runs handshakes, subscribing and writes. It hardly runs replay, or the pages that pass between columns. So once a port thread has 1,000 viewers, stand-ins for 100 of them return twice a second, 60 times, each up to 6 events behind on a topic. They read the real logs, and their frames go nowhere.
+
+Eight replicas of two cores stood in four columns, as in `bench/columns`, on a quiet machine of 32 cores. Four homes published 20,000 events a second. Two replicas had 11,000 TLS viewers each. After 30 s, half of those left for 4 s. The builds took turns, and the machine grew faster as they did.
+
+| Seconds, in a first storm | Without | With |
+|---|---|---|
+| Half were back | 3.8, 3.2, 2.9 | 2.8, 2.5, 2.3 |
+| 99.9% were back | 7.4, 6.5, 5.5 | 6.5, 5.0, 5.3 |
+
+The generator added up to 1.2 s of that. The rehearsal's reads take about 0.04 core for its 30 s. It does nothing for a replica whose first viewers are a storm, and it has not been timed on 40 machines.
+
+### A whole cluster before the start
+
+The other option ran the training's cluster inside the replica's own process, before the replica started. Each arm ran once, with one column, on a shared machine. The generator was the limit of every storm, at 4.0 s.
+
+| | Neither | Stand-ins | The whole cluster |
+|---|---|---|---|
+| The compilers in the first 5 s of load, core-seconds | 1.9 | 2.4 | 0.8 |
+| The compilers in the first storm | 1.0 | 0.5 | 0.6 |
+| Acknowledgements' p99 in the first 3 s, ms | 750 | 255 | 338 |
+| Before the replica is ready, core-seconds | | | 67 |
+
+It was a throwaway, and is not shipped. Each restart would keep a voter away for over half a minute more, and servers cannot be stopped within a process.
+
+## Why a region's storm always takes 12 to 14 s
+
+On 40 real replicas, 26,000 viewers a second connected while all replicas were busy. At that rate 220,000 need 8.3 s. The slowest hosts lost over 2 of their 4 cores to other tenants. About 18,000 viewers waited until their 10 s limit, and then dialled again.
+
+| Option, judged on paper alone | Why it was not built |
+|---|---|
+| A page gives its first dial only 4 s | The second dials fall evenly again, on slow hosts too |
+| The lobby sends any socket away that would wait 5 s | It would refuse publishers, and a slow host would still end 5 s after the rest |
+| Shared session tickets | TLS 1.3 still makes the key exchange. That was 4.9% of the process in a storm, and the signature 0.8% |

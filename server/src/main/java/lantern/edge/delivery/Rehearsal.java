@@ -30,6 +30,9 @@ public final class Rehearsal {
   private static final int MOST_EVENTS_MISSED = 6;
   private static final int MOST_TOPICS = 8;
 
+  /** Large events would cost more than the rehearsal saves, so it ends after this much. */
+  static final long MOST_BYTES = 64 << 20;
+
   private static final Outlet NOWHERE =
       new Outlet() {
         @Override
@@ -78,6 +81,7 @@ public final class Rehearsal {
 
   private void startWave(long nowNanos) {
     if (stage == null) stage = newStage.get();
+    if (stage.counts.deliveredBytes() > MOST_BYTES) return;
     long missed = 0;
     for (Session viewer : real.sample(VIEWERS_EACH_WAVE).toList()) {
       List<TopicFeed> feeds = viewer.feeds().limit(MOST_TOPICS).toList();
