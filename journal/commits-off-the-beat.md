@@ -45,3 +45,13 @@ So the cost is level with 0.5.0 again, and the goal is missed.
 ## Not built
 
 Warm code for leading on heirs, [silence when idle](idle-lanes.md), gathered acknowledgements, and preparing a batch while the last one syncs.
+
+## Idle
+
+`bench/idle dev` and `bench/idle 40` ran side by side on 32 cores, after only 25 and 20 s of warming up. One run of the newer dev cluster gave no figure, and its error was not kept.
+
+| Cores | 6e6832d5 | 00c334bc | Goal |
+|---|---|---|---|
+| A replica of 40 | 0.33, 0.32, 0.29 | 0.22, 0.19, 0.22 | 0.04 |
+| The same without its compilers | 0.23, 0.23, 0.22 | 0.16, 0.15, 0.16 | |
+| The dev cluster | 4.04, 4.72, 3.98 | 4.46, 4.44 | 1.0 |

@@ -30,6 +30,19 @@ class RhythmTest {
   }
 
   @Test
+  void aFollowerOfAnIdleHomeLeavesItsSocketsAloneUntilTheBeat() {
+    var follower = follower();
+    long longestNanos = 0;
+    for (int i = 0; i < 200; i++) {
+      long restNanos = follower.process.replica.readAtNanos() - follower.nowNanos();
+      longestNanos = Math.max(longestNanos, restNanos);
+      world.runFor(ofMillis(1));
+    }
+    assertTrue(longestNanos > ofMillis(8).toNanos(), longestNanos + " ns");
+    assertTrue(longestNanos <= ofMillis(10).toNanos(), longestNanos + " ns");
+  }
+
+  @Test
   void aFollowerReadsAtMostEveryTwoMillisWhileItsOwnHomeIsBusy() {
     int reads = readsInTwoSeconds(0);
     assertTrue(reads > 400 && reads <= 1000, reads + " reads");
