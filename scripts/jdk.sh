@@ -39,5 +39,5 @@ END
 # For a JVM that plays a world on each core. A collection stops them all, so the heap starts large.
 # journal/cheaper-ci.md has what each option gains.
 simulator_options() {
-  echo "-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -Xms$(($(nproc) * 750))m"
+  echo "-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -Xms$(($(nproc) * 375))m"
 }

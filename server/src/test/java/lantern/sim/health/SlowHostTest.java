@@ -113,7 +113,16 @@ class SlowHostTest {
 
   @Test
   void norIfMostOfItsReplicasHaveNone() {
-    begin(16, 2);
+    assertSlowDutiesStay(16);
+  }
+
+  @Test
+  void norInARegionWhoseLeadsAreCheapToMove() {
+    assertSlowDutiesStay(15);
+  }
+
+  private void assertSlowDutiesStay(int replicas) {
+    begin(replicas, 2);
     var before = terms();
 
     region.forEach(it -> SlowHost.begin(it, () -> ofMillis(2 + 60L * duties(it)).toNanos()));
