@@ -166,6 +166,14 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Three modules, and layers that show](the-house.md)
 - [Rooms and names](rooms-and-names.md)
 
+## After the five-region runs
+
+- [The harder target](the-harder-target.md)
+- [Commits off the beat](commits-off-the-beat.md)
+- [The price of a move](the-price-of-a-move.md)
+- [The port beside 0.5.0](the-port-beside-0.5.0.md)
+- [Cheaper CI](cheaper-ci.md)
+
 ## Sources
 
 - [Assumptions, checked against their sources](assumptions.md)

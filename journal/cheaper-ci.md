@@ -18,7 +18,7 @@ These are single runs on 3 cores of a shared AMD EPYC. All three printed the sam
 | With huge pages | 64 | 188 |
 | With compact object headers and 1 GB of young heap too | 56 | 159 |
 
-The first, run again with no profiler but beside a build, took 274 s of processor time. The last two options were not timed apart. `simulator_options` sets the starting heap, to 750 MB a core, of which a third is young.
+The first, run again with no profiler but beside a build, took 274 s of processor time. The last two options were not timed apart. `simulator_options` sets the starting heap, to 375 MB a core (750 when these were timed), of which a third is young.
 
 | 12 mutants with scenarios, one on each core | Wall, s | Processor, s |
 |---|---|---|
@@ -30,6 +30,8 @@ The first, run again with no profiler but beside a build, took 274 s of processo
 - **Mutants beside the seeds** were not tried. Some are caught by tests on real clocks, where a starved JVM's timeout would pass for a catch.
 
 CI gained 10 seeds each of `configs`, `presence` and `revoking`, for 5 minutes of processor time.
+
+The first whole run took 27.9 minutes beside other work, and its scenarios' JVM was killed, probably for memory. So the starting heap was halved, and the seeds lost their larger limit. No whole run has followed that change.
 
 ## Two tests that had been given longer waits
 

@@ -59,3 +59,20 @@ Trying the next address would often succeed. But a refused event has already rea
 ## The API files
 
 Schemas must let clients accept new fields, and such schemas would pass any traffic that gains one. So the check closes every object before it compares. A new field in the server then fails a test until the files list it.
+
+## Go
+
+The library rests on `gorilla/websocket`, which has no dependency of its own. Its read deadline counts silence only while the library reads. Tests build against Debian's source of version 1.5.0, so the module has no `go.sum`, and no install through a public module proxy has been tried. Tokens are signed with the standard library.
+
+Go's one rate below TypeScript's was its subscriber's, on events of 64 KiB. `encoding/json` passes over each frame twice. An ordinary event is now read in one pass, which only finds where the data ends.
+
+| Median of three rounds | 64 B | 400 B | 64 KiB |
+|---|---|---|---|
+| Publishes a second: Go; TypeScript | 103,189; 42,326 | 95,617; 35,111 | 1,946; 1,267 |
+| Deliveries a second: Go with `encoding/json`; TypeScript | 236,931; 162,408 | 133,164; 111,539 | 1,518; 1,615 |
+| CPU for each of those deliveries, in µs | 5.7; 6.9 | 10.4; 9.8 | 728; 634 |
+| **The same, with Go reading in one pass** | 2.3; 7.6 | 3.4; 10.4 | 346; 727 |
+
+The last row is from a later run on a saturated machine, whose rates varied too much to compare.
+
+Two scripted cases assumed that a library asks for topics in the order of the calls, which goroutines do not. The scripted server now keeps its steps for the project under test.
