@@ -176,6 +176,6 @@ Single parts ran on four saturated cores, so their times say nothing.
 
 **`undisturbed`** broke 9 times in `pressure`, on seed 8101. Each was a 429 for a large page of history, beside a user who never read theirs. A heap of 128 MiB had about 2 MiB for pages, so a bystander's second page made it the heavier user. Such a heap now has 6 MiB. The flood of one topic got no bystander refused in that run.
 
-**`not-dropped`** now allows a replica to send readers away while its own disk is full. Keeping them would leave them without events that a neighbour has. In `expiry`, on seed 8102, 20 readers were closed in that scene, all by such replicas. Two had stopped reading, and saw 1006 in place of 1013. The check still breaks on those.
+**`not-dropped`** for a while allowed a replica to send readers away while its own disk is full. Keeping them would leave them without events that a neighbour has. In `expiry`, on seed 8102, 20 readers were closed in that scene, all by such replicas. Two had stopped reading, and saw 1006 in place of 1013. The check still broke on those. A second reader judged the excuse weaker than the old check, so it was taken back.
 
 `expiry` on seed 8101 shared its four cores with a build. Its replicas still lagged 90 s after the calm scene, so the audit gave up, and `recovery` and `delivered` broke. With the cores to itself, seed 8102 held both. Its 12 nodes took 3.2 cores when calm.

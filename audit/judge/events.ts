@@ -11,27 +11,6 @@ import { type AnswerCheck, seconds } from './check.ts';
 import { push } from './ledger.ts';
 import { asked, nameOf, walk } from './walk.ts';
 
-/** For a replica that has room again to catch up, as after any repair. */
-const CATCH_UP_MS = 3000;
-
-/** It was told to use another replica, by one that could not store what its neighbours had. */
-function isSentFromFullDisk(run: Run, connection: Connection): boolean {
-  const { replica, transport, closedWith, slow, at, until } = connection;
-  // An event stream has no close code. A reader that pauses may learn of its close much later.
-  const isTold = closedWith === (transport === 'sse' ? 0 : 1013);
-  const earliest = slow ? at : until;
-  return (
-    isTold &&
-    run.spans.some(
-      (span) =>
-        span.what === 'full' &&
-        span.replicas.includes(replica) &&
-        span.at <= until &&
-        earliest <= span.until + CATCH_UP_MS,
-    )
-  );
-}
-
 /**
  * Whether a subscription with no cursor starts at its replica's latest event. An event stream fixes
  * every topic's start for its first id, so a head may have moved by the time that it is sent.
@@ -236,13 +215,11 @@ export const EVENT_CHECKS: AnswerCheck[] = [
   },
   {
     name: 'not-dropped',
-    promise: 'a replica that stays up drops no reader, however slow, unless its disk is full',
+    promise: 'a replica that stays up drops no reader, however slow',
     answers(ledger, expect) {
       for (const connection of ledger.run.connections.filter(({ frames }) => frames.length)) {
         const holds =
-          connection.closedWith === undefined ||
-          ledger.isAway(connection.replica, connection) ||
-          isSentFromFullDisk(ledger.run, connection);
+          connection.closedWith === undefined || ledger.isAway(connection.replica, connection);
         const { closedWith, until } = connection;
         expect(
           holds,

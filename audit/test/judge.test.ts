@@ -24,16 +24,6 @@ const reset = (at: number, seq: number, reason: string) => ({
   seq,
   reason,
 });
-function closeBesideFullDisk(
-  r: ReturnType<typeof honest>,
-  closedWith: number,
-  replica: string,
-  afterMs: number,
-) {
-  const until = r.watcher.until - afterMs;
-  r.run.spans.push({ what: 'full', replicas: [replica], at: until - 1, until });
-  set(r.watcher, { closedWith });
-}
 const unknown = { status: 504, body: { error: 'outcome_unknown' } };
 const wrongProbe = (promise: ProbedPromise): Record<string, Doctor> => ({
   'a wrong answer': ({ run }) => note(run, promise, 'a question', 'yes', 'no'),
@@ -95,15 +85,7 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'an id that runs ahead': (r) => set(r.browser.frames[1], { id: 'e-5' }),
     'no first id': (r) => set(r.browser.frames[0], { id: undefined }),
   },
-  'not-dropped': {
-    'a dropped reader': (r) => set(r.watcher, { slow: true, closedWith: 1006 }),
-    'one sent away with no cause': (r) => set(r.watcher, { closedWith: 1013 }),
-    'one dropped unannounced by a full disk': (r) =>
-      closeBesideFullDisk(r, 1006, r.watcher.replica, 0),
-    "one sent away for another's full disk": (r) => closeBesideFullDisk(r, 1013, 'another', 0),
-    'one sent away long after a full disk': (r) =>
-      closeBesideFullDisk(r, 1013, r.watcher.replica, 3001),
-  },
+  'not-dropped': { 'a dropped reader': (r) => set(r.watcher, { slow: true, closedWith: 1006 }) },
   replies: {
     'a short array': (r) => set(r.array, { body: [] }),
     'a status that hides an error': (r) => set(r.refused, { status: 200 }),
@@ -309,11 +291,6 @@ for (const [name, doctors] of Object.entries(VIOLATIONS)) {
     });
   }
 }
-
-test('a replica with a full disk may send its readers to others', () => {
-  const verdicts = verdictsAfter((r) => closeBesideFullDisk(r, 1013, r.watcher.replica, 0));
-  assert.equal(exitCode(verdicts, true), 0);
-});
 
 test('each takeover excuses 2 s of one lane', () => {
   assert.equal(exitCode(verdictsAfter(afterLoss(0, 0)), true), 0);

@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import lantern.KnownBug;
 import lantern.sim.Delays;
 import lantern.sim.Feeds;
 import lantern.sim.Figures;
@@ -76,6 +77,15 @@ class PlanningTest {
 
     new Figures(bursts.stream().mapToLong(Burst::laterLagMillis)).assertBelow(1000, 2000);
     new Figures(bursts.stream().mapToLong(Burst::p99Millis)).assertBelow(2000, 4000);
+  }
+
+  @KnownBug("routing-misses-its-aims")
+  @Test
+  void andTheFirstSeedMeetsBothAimsByItself() {
+    var burst = burstOfTwoHomes(1);
+
+    assertBelow(1000, burst.laterLagMillis());
+    assertBelow(2000, burst.p99Millis());
   }
 
   private record Burst(long laterLagMillis, long p99Millis) {}
