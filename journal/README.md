@@ -173,6 +173,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The price of a move](the-price-of-a-move.md)
 - [The port beside 0.5.0](the-port-beside-0.5.0.md)
 - [Cheaper CI](cheaper-ci.md)
+- [A last outside reading](a-last-outside-reading.md)
 
 ## Sources
 
