@@ -30,7 +30,7 @@ Viewers are sent away only if they would wait over 5 s. A shorter limit would tu
 | 0.5.0, with a round trip every 5 s | 0.480, 0.484, 0.509 |
 | This release, with the same | 0.480, 0.489, 0.511 |
 | Timed pings, and a round trip every 45 s | 0.383, 0.393, 0.424 |
-| And up to 16 writes sealed before any is sent | 0.377, 0.377, 0.408 |
+| And up to 16 writes sealed before any is sent, since [taken back](bugs/slow-tls-reader-gets-garbled-events.md) | 0.377, 0.377, 0.408 |
 
 A page could have compared the ping's clock with the quickest that it had seen. That would call a page that is always 3 s behind prompt. So it ties the clock to a request, which errs only towards `lagging`.
 

@@ -232,9 +232,7 @@ final class Shard {
     revocations.work(nowNanos);
     // A replica that is stopping waits until it has no publish in hand, and notes are publishes.
     if (admission.takesPublishes()) presence.work(nowNanos);
-    writeBuffer.burst.begin();
     boolean more = delivery.work(nowNanos);
-    writeBuffer.burst.end();
     if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
     lobby.work(Polls.areBehind(), nowNanos);
     for (int i = 0; i < STARTS_AT_A_TIME && !pipelines.isEmpty(); i++) pipelines.remove().unpause();

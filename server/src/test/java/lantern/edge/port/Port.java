@@ -1,18 +1,11 @@
 package lantern.edge.port;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -27,7 +20,6 @@ import java.util.function.BooleanSupplier;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocketFactory;
 import lantern.base.access.Access;
-import lantern.base.access.Authority;
 import lantern.base.access.Grant;
 import lantern.base.access.Origins;
 import lantern.base.access.Verdict;
@@ -37,7 +29,6 @@ import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
-import lantern.base.config.Config.KeyFile;
 import lantern.base.config.HeapPlan;
 import lantern.base.meter.Meters;
 import lantern.base.seal.SealDesk;
@@ -45,6 +36,7 @@ import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.StoredTopics;
 import lantern.edge.port.limits.PortLimits;
+import lantern.edge.port.wire.LoopbackTls;
 import lantern.edge.port.wire.Transport;
 
 /** A gateway on loopback, in front of topics in memory. */
@@ -84,7 +76,9 @@ public final class Port implements AutoCloseable {
   }
 
   Port(PortLimits limits, Transport transport, boolean withTls) throws IOException {
-    Optional<SslContext> tls = withTls ? Optional.of(certify()) : Optional.empty();
+    Optional<LoopbackTls> tls =
+        withTls ? Optional.of(LoopbackTls.create(folder)) : Optional.empty();
+    tls.ifPresent(it -> sockets = it.sockets());
     var access =
         new Access() {
           @Override
@@ -116,7 +110,7 @@ public final class Port implements AutoCloseable {
             seals,
             () -> ready,
             access,
-            tls.map(context -> () -> context),
+            tls.map(it -> it::server),
             new Origins(List.of("https://boards.example"), List.of("lantern")),
             () -> Instant.now().plus(clockJump),
             folder.resolve("spill"),
@@ -189,29 +183,6 @@ public final class Port implements AutoCloseable {
     for (Caller caller : callers) caller.close();
     gateway.close();
     Files.deleteIfExists(folder);
-  }
-
-  /** Also makes callers trust the certificate. */
-  private SslContext certify() throws IOException {
-    var cert = new KeyFile(folder.resolve("cert"), "cert");
-    var key = new KeyFile(folder.resolve("key"), "key");
-    try {
-      var root = Authority.create();
-      Files.writeString(cert.path(), root.cert());
-      Files.writeString(key.path(), root.key());
-      sockets = Authority.trusting(cert).getSocketFactory();
-      var own = new Authority(cert, key).issue(List.of("127.0.0.1"));
-      return SslContextBuilder.forServer(
-              new ByteArrayInputStream(own.cert().getBytes(UTF_8)),
-              new ByteArrayInputStream(own.key().getBytes(UTF_8)))
-          .sslProvider(SslProvider.OPENSSL)
-          .build();
-    } catch (GeneralSecurityException e) {
-      throw new IOException(e);
-    } finally {
-      Files.delete(cert.path());
-      Files.delete(key.path());
-    }
   }
 
   private static Topology topology() {

@@ -33,22 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StalledReadersTest {
   private static final int READERS = 12;
   private static final int EVENTS = 20;
-  private static final int SPILL_BYTES = 600_000;
-  private static final PortLimits TIGHT =
-      new PortLimits(
-          1,
-          1000,
-          1000,
-          1 << 20,
-          1 << 20,
-          1 << 20,
-          50_000,
-          SPILL_BYTES,
-          Port.ROOMY.tailsBytes(),
-          Port.ROOMY.replayBytes(),
-          1 << 20,
-          Port.ROOMY.clientBytes(),
-          1 << 20);
+  private static final PortLimits TIGHT = limits(50_000, 600_000);
 
   static Stream<Arguments> ports() {
     return Stream.of(Transport.best(), Transport.NIO)
@@ -65,6 +50,29 @@ class StalledReadersTest {
         for (int seq = 1; seq <= EVENTS; seq++) assertEquals(frame(i, seq), readers.get(i).event());
       }
       assertEquals(READERS, port.gateway.report().connections());
+    }
+  }
+
+  /** Each event ends in a small write that may meet a full socket, and the next goes to disk. */
+  @ParameterizedTest
+  @MethodSource("ports")
+  void slowReadersGetEachByteOnce(Transport transport, boolean tls) throws Exception {
+    try (var port = new Port(limits(1 << 20, 25_000), transport, tls)) {
+      String digits = data(0, 1);
+      var events =
+          IntStream.range(0, 100).mapToObj(i -> digits.substring(i, 20_600 + 18 * i)).toList();
+      var readers = new ArrayList<Caller>();
+      for (int i = 0; i < READERS; i++) {
+        readers.add(follow(port, i));
+        for (String event : events)
+          port.topics.publish(topic(i), event.substring(i).getBytes(UTF_8));
+      }
+      for (int seq = 1; seq <= events.size(); seq++) {
+        for (int i = 0; i < READERS; i++) {
+          String ending = "'seq':%d,'data':%s}".formatted(seq, events.get(seq - 1).substring(i));
+          assertTrue(readers.get(i).event().endsWith(ending), "event " + seq + " is garbled");
+        }
+      }
     }
   }
 
@@ -105,22 +113,7 @@ class StalledReadersTest {
   /** With no disk to fall back on, they all survive only if they share. */
   @Test
   void readersStalledInTheSameEventsShareThem() throws Exception {
-    var limits =
-        new PortLimits(
-            1,
-            1000,
-            1000,
-            1 << 20,
-            1 << 20,
-            1 << 20,
-            1 << 20,
-            700_000,
-            Port.ROOMY.tailsBytes(),
-            Port.ROOMY.replayBytes(),
-            1 << 20,
-            Port.ROOMY.clientBytes(),
-            1 << 20);
-    try (var port = new Port(limits, Transport.best())) {
+    try (var port = new Port(limits(1 << 20, 700_000), Transport.best())) {
       port.diskHasRoom = () -> false;
       var readers = new ArrayList<Caller>();
       for (int i = 0; i < 20; i++) readers.add(port.viewer());
@@ -164,8 +157,7 @@ class StalledReadersTest {
       Caller viewer = port.viewer();
       var readers = new ArrayList<Caller>();
       for (int i = 0; i < count; i++) {
-        readers.add(port.webSocket().say("{'type':'subscribe','topic':'" + topic(i) + "'}"));
-        readers.getLast().expectFrame("subscribed");
+        readers.add(follow(port, i));
       }
       var events = IntStream.range(0, count).mapToObj(i -> data(i, 1).getBytes(UTF_8)).toList();
       for (int i = 0; i < count; i++) {
@@ -181,18 +173,39 @@ class StalledReadersTest {
     }
   }
 
+  private static PortLimits limits(int unsentBytes, int spillBytes) {
+    return new PortLimits(
+        1,
+        1000,
+        1000,
+        1 << 20,
+        1 << 20,
+        1 << 20,
+        unsentBytes,
+        spillBytes,
+        Port.ROOMY.tailsBytes(),
+        Port.ROOMY.replayBytes(),
+        1 << 20,
+        Port.ROOMY.clientBytes(),
+        1 << 20);
+  }
+
   /** One after another, each on a topic of its own. */
   private static List<Caller> stall(Port port) throws IOException, InterruptedException {
     var readers = new ArrayList<Caller>();
     for (int i = 0; i < READERS; i++) {
-      readers.add(port.webSocket().say("{'type':'subscribe','topic':'" + topic(i) + "'}"));
-      readers.getLast().expectFrame("subscribed");
+      readers.add(follow(port, i));
       for (int seq = 1; seq <= EVENTS; seq++) {
         port.topics.publish(topic(i), data(i, seq).getBytes(UTF_8));
       }
       Port.await(() -> port.gateway.report().laggards() == readers.size());
     }
     return readers;
+  }
+
+  private static Caller follow(Port port, int reader) throws IOException {
+    String request = "{'type':'subscribe','topic':'" + topic(reader) + "'}";
+    return port.webSocket().say(request).expectFrame("subscribed");
   }
 
   private static Topic topic(int reader) {

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * The rest of a large one is in the {@link SpillBuffer}.
  */
 public final class ClientWire {
+  /** A way past Netty. */
+  interface Shortcut {
+    /** Sends as much as the socket takes now, and moves the buffer's position past that. */
+    void send(ByteBuffer direct);
+  }
 
   /** The way in, which waits for this one. */
   public final Valve valve;
@@ -28,13 +33,17 @@ public final class ClientWire {
   private final ByteBuffer gathered;
 
   /** Null if Netty must do the writing. */
-  private final @Nullable DirectSocket socket;
+  private final @Nullable Shortcut socket;
 
   private Runnable onDrained = () -> {};
 
   /** What follows the write buffer, or the write that Netty holds. */
   private @Nullable Overflow overflow;
 
+  /**
+   * It waits for one write or one fetch, never for two: only {@link #flush} starts either, and it
+   * stops at the first that has to wait. So whichever ends may carry on.
+   */
   private boolean blocked;
 
   /** Its next frame is a large one, and waits for room in the spill buffer. */
@@ -43,12 +52,16 @@ public final class ClientWire {
   private long drainedNanos = System.nanoTime();
 
   public ClientWire(Channel channel, WriteBuffer writeBuffer) {
+    this(channel, writeBuffer, Transport.socketOf(channel));
+  }
+
+  ClientWire(Channel channel, WriteBuffer writeBuffer, @Nullable Shortcut socket) {
     this.channel = channel;
     this.valve = new Valve(channel);
     this.tls = channel.pipeline().get(Tls.class);
     this.writeBuffer = writeBuffer;
     this.gathered = writeBuffer.buffer;
-    this.socket = Transport.socketOf(channel);
+    this.socket = socket;
   }
 
   public Channel channel() {
@@ -145,7 +158,6 @@ public final class ClientWire {
 
   /** Says that nothing more will be written. */
   public void endOutput() {
-    writeBuffer.burst.sendIfItHolds(this);
     var duplex = (DuplexChannel) channel;
     // A proxy that has pooled the connection may notice only the FIN, and not TLS's own goodbye.
     if (tls != null) tls.closeOutbound().addListener(_ -> duplex.shutdownOutput());
@@ -200,17 +212,11 @@ public final class ClientWire {
 
   private void writeGathered() {
     gathered.flip();
-    SealedBurst burst = writeBuffer.burst;
-    burst.sendIfItHolds(this);
-    boolean mayWait =
-        burst.isOpen() && overflow == null && gathered.limit() <= WriteBuffer.SMALL_BYTES;
     try {
       if (tls == null) {
         write(gathered);
-      } else if (tls.seal(
-          writeBuffer.bufferAlone, mayWait ? burst.room() : writeBuffer.records.clear())) {
-        if (mayWait) burst.add(this);
-        else write(writeBuffer.records.flip());
+      } else if (tls.seal(writeBuffer.bufferAlone, writeBuffer.records.clear())) {
+        write(writeBuffer.records.flip());
       } else {
         blocked = true;
         channel.eventLoop().execute(channel::close);
@@ -221,7 +227,7 @@ public final class ClientWire {
   }
 
   /** Netty gets what the socket does not take now, and with it the job of waiting for room. */
-  void write(ByteBuffer bytes) {
+  private void write(ByteBuffer bytes) {
     if (socket != null && (tls == null || !tls.hasQueuedWrites())) socket.send(bytes);
     if (bytes.hasRemaining()) queue(bytes);
   }

@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
  * Calls Linux's {@code send} and {@code recv} on a channel's own socket, with no buffer, queue or
  * promise.
  */
-final class DirectSocket {
+final class DirectSocket implements ClientWire.Shortcut {
   private static final int MSG_PEEK = 0x2;
   private static final int MSG_EOR = 0x80;
   private static final int MSG_NOSIGNAL = 0x4000;
@@ -39,7 +39,8 @@ final class DirectSocket {
    * Sends what the socket takes now. Whether the rest met a full socket or a broken one is for
    * Netty to find out, when it is handed those bytes.
    */
-  void send(ByteBuffer direct) {
+  @Override
+  public void send(ByteBuffer direct) {
     // Once it is closed, its number may be another client's.
     if (!descriptor.isOpen()) return;
     int length = direct.remaining();

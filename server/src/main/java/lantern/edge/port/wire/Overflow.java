@@ -1,5 +1,7 @@
 package lantern.edge.port.wire;
 
+import static lantern.base.cluster.Invariants.check;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -76,6 +78,7 @@ final class Overflow {
   }
 
   private void advance(Piece.Large first, int length) {
+    check(pieces.getFirst().equals(first), "each stretch of a frame is sent once");
     pieces.removeFirst();
     int offset = first.offset + length;
     if (offset < first.item.length()) pieces.addFirst(new Piece.Large(first.item, offset));

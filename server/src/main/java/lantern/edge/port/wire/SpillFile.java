@@ -54,8 +54,7 @@ public final class SpillFile implements Closeable {
 
   private final Path path;
   private final BooleanSupplier diskHasRoom;
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spill").daemon().factory());
+  private final ExecutorService thread;
   private final Semaphore roomForUnwritten;
   private final int unwrittenMaxBytes;
   private final SecureRandom random = new SecureRandom();
@@ -73,6 +72,16 @@ public final class SpillFile implements Closeable {
    *     behind, and callers should wait for it while it makes progress
    */
   public SpillFile(Path path, long unwrittenMaxBytes, BooleanSupplier diskHasRoom) {
+    this(
+        path,
+        unwrittenMaxBytes,
+        diskHasRoom,
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spill").daemon().factory()));
+  }
+
+  SpillFile(
+      Path path, long unwrittenMaxBytes, BooleanSupplier diskHasRoom, ExecutorService thread) {
+    this.thread = thread;
     this.unwrittenMaxBytes = Math.toIntExact(unwrittenMaxBytes);
     this.roomForUnwritten = new Semaphore(this.unwrittenMaxBytes);
     this.path = path;
@@ -204,6 +213,11 @@ public final class SpillFile implements Closeable {
     shrink();
   }
 
+  /** Only on its own thread. */
+  long sizeBytes() {
+    return (long) usedBlocks.length() * SEALED_BLOCK_BYTES;
+  }
+
   private int unwrittenBytes() {
     return unwrittenMaxBytes - roomForUnwritten.availablePermits();
   }
@@ -220,7 +234,7 @@ public final class SpillFile implements Closeable {
     if (usedBlocks.isEmpty()) channel = null;
     try {
       if (channel == null) open.close();
-      else open.truncate((long) usedBlocks.length() * SEALED_BLOCK_BYTES);
+      else open.truncate(sizeBytes());
     } catch (IOException e) {
       warn(e);
     }

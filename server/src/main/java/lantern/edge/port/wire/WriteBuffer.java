@@ -16,8 +16,6 @@ public final class WriteBuffer {
   /** The buffer's bytes as TLS records, with room for those that TLS adds of its own. */
   final ByteBuffer records = ByteBuffer.allocateDirect(2 * BYTES);
 
-  public final SealedBurst burst = new SealedBurst();
-
   final SpillBuffer spillBuffer;
 
   private final long unsentMaxBytes;
