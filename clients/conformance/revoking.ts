@@ -22,6 +22,21 @@ export const REVOKING: Cases = {
     notEqual(server.posts[0]?.address, server.posts[1]?.address);
   },
 
+  async 'a revocation covers the tokens from earlier in its own second'({ server, open }) {
+    server.afterPostSteps = () => Response.json({ homes: { lisbon: 'stored' } });
+    equal((await open().revoke({ sub: 'u42', before: 1_700_000_000.25 })).type, 'done');
+    deepEqual(
+      server.posts.map(({ body }) => JSON.parse(body).before),
+      [1_700_000_001],
+    );
+  },
+
+  async 'a home that lacks a revocation counts though later answers omit it'({ server, open }) {
+    server.postSteps.push(homes('stored', 'home_unreachable'));
+    server.afterPostSteps = () => Response.json({ homes: { lisbon: 'stored' } });
+    equal((await open({ timeout_ms: 3_000 }).revoke({ jti: '9f' })).code, 'home_unreachable');
+  },
+
   async 'a revocation that a home lacks in the end is an error'({ server, open }) {
     server.afterPostSteps = homes('stored', 'home_unreachable');
     equal((await open({ timeout_ms: 1_000 }).revoke({ jti: '9f' })).code, 'home_unreachable');

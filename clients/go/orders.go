@@ -14,9 +14,12 @@ import (
 type Revocation struct {
 	Subject string `json:"sub,omitempty"`
 	ID      string `json:"jti,omitempty"`
-	// Before spares the user's tokens that were issued from this second on. The default is now.
+	// Before spares the user's tokens from later seconds. The default is now.
 	Before time.Time `json:"-"`
 }
+
+// unlistedHomes stands for the homes that one process has yet to list. It holds for that answer alone.
+const unlistedHomes = "*"
 
 // Revoke voids tokens, and returns once every home has stored that. It tries for as long as a publish
 // does. After an error some homes may have stored it, and calling again is safe.
@@ -26,22 +29,25 @@ func (c *Client) Revoke(ctx context.Context, whom Revocation) error {
 		Seconds any `json:"before,omitempty"`
 	}{Revocation: whom}
 	if !whom.Before.IsZero() {
-		order.Seconds = whom.Before.Unix()
+		order.Seconds = whom.Before.Add(time.Second - 1).Unix() // Rounded up, since an iat is rounded down.
 	}
-	stored := map[string]bool{}
+	results := map[string]Code{}
 	return c.publisher.order(ctx, "", "/v1/revoke", order, func(a answer) *Error {
 		var body struct{ Homes map[string]Code }
 		if json.Unmarshal(a.body, &body) != nil || len(body.Homes) == 0 {
 			return a.failure()
 		}
+		delete(results, unlistedHomes)
 		for home, code := range body.Homes {
-			stored[home] = stored[home] || code == "stored"
+			if results[home] != "stored" {
+				results[home] = code
+			}
 		}
-		lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(body.Homes)), func(home string) bool { return stored[home] })
+		lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(results)), func(home string) bool { return results[home] == "stored" })
 		if len(lacking) == 0 {
 			return nil
 		}
-		return errorf(body.Homes[lacking[0]], "not stored in %s; revoke it again later", strings.Join(lacking, ", "))
+		return errorf(results[lacking[0]], "not stored in %s; revoke it again later", strings.Join(lacking, ", "))
 	})
 }
 

@@ -27,6 +27,14 @@ const post = async (url: string, token: string, body: unknown) => {
 const revoke = (body: unknown, token = tokenOf(cluster, { revoke: true })) =>
   post(`${cluster.addresses('lisbon')[0]}/v1/revoke`, token, body);
 
+const mint = (...flags: string[]) =>
+  output(ROOT, LAUNCHER, [
+    'token',
+    '--config',
+    join(cluster.folder, 'dev', 'lisbon.yaml'),
+    ...flags,
+  ]);
+
 async function readAndWrite(address: string, token: string): Promise<number[]> {
   const headers = { authorization: `Bearer ${token}` };
   const read = await fetch(`${address}/v1/history?topic=${TOPIC}`, { headers });
@@ -99,6 +107,7 @@ test('a call that is wrong says why, and revokes nothing', async () => {
     [{ sub: 'bo', jti: 'x' }, /send \{"sub"/],
     [{ jti: 'x', before: 5 }, /send \{"sub"/],
     [{ user: 'bo' }, /user is not a field/],
+    [{ sub: 4.5 }, /whole number/],
     [{ sub: '' }, /sub is empty/],
     [{ sub: 'bo', before: Date.now() }, /seconds since 1970, not milliseconds/],
     ['{"sub":"bo","sub":"cy"}', /given twice/],
@@ -121,6 +130,32 @@ test('a call that is wrong says why, and revokes nothing', async () => {
     'a revoker can be revoked',
     async () => (await revoke({ sub: 'x' }, dismissed)).status === 401,
   );
+});
+
+test('a user who is named by any whole number can be revoked, but not by a rounded one', async () => {
+  const address = cluster.addresses('lisbon')[0] as string;
+  for (const sub of [0, -7, 2 ** 64]) {
+    const token = tokenOf(cluster, ALL, { sub });
+    deepEqual(await readAndWrite(address, token), [200, 200, 200]);
+    equal((await revoke({ sub })).status, 200);
+    await until('it is out', async () => `${await readAndWrite(address, token)}` === '401,401,401');
+  }
+  const token = tokenOf(cluster, { revoke: true });
+  await rejects(new Publisher({ addresses: [address], token }).revoke({ sub: 2 ** 64 }), {
+    code: 'bad_request',
+    message: /give a string/,
+  });
+});
+
+test('the commands date a token that has only a jti, and round `before` up', async () => {
+  const payload = (await mint('--jti', 'c3', '--subscribe', '*')).split('.')[1] as string;
+  equal(typeof JSON.parse(`${Buffer.from(payload, 'base64url')}`).iat, 'number');
+
+  const address = cluster.addresses('lisbon')[0] as string;
+  const token = tokenOf(cluster, ALL, { sub: 'eve', iat: 1_700_000_000 });
+  const command = ['revoke', '--url', address, '--sub', 'eve', '--before', '1700000000.25'];
+  await output(ROOT, 'env', [`LANTERN_TOKEN=${await mint('--revoke')}`, LAUNCHER, ...command]);
+  await until('it is out', async () => `${await readAndWrite(address, token)}` === '401,401,401');
 });
 
 test('the admin ports refuse a revoked token', async () => {
@@ -180,13 +215,6 @@ test('a home that is cut off is named, and the client repeats the call until it 
 });
 
 test("the guide's examples sign a user out, and the page clears and says why", async (t) => {
-  const mint = (...flags: string[]) =>
-    output(ROOT, LAUNCHER, [
-      'token',
-      '--config',
-      join(cluster.folder, 'dev', 'lisbon.yaml'),
-      ...flags,
-    ]);
   const [revoker, jwt] = await Promise.all([
     mint('--revoke'),
     mint('--sub', 'u42', '--subscribe', '*'),

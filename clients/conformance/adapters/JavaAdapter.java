@@ -103,7 +103,7 @@ public record JavaAdapter(JsonNode command) implements TopicListener, ValueListe
   }
 
   private void revoke(Publisher publisher) {
-    var before = Instant.ofEpochSecond(number("before"));
+    var before = Instant.ofEpochMilli((long) (command.path("before").asDouble() * 1000));
     if (command.has("jti")) call(() -> publisher.revokeToken(text("jti")));
     else if (command.has("before")) call(() -> publisher.revokeUser(text("sub"), before));
     else call(() -> publisher.revokeUser(text("sub")));

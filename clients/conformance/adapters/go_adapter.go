@@ -20,7 +20,8 @@ type command struct {
 	Topic, Cursor, Key, Writer, Keep, Sub string
 	Token, Secret, JTI                    string
 	JSON                                  *string
-	Seq, Before                           *int64
+	Seq                                   *int64
+	Before                                *float64
 
 	TokenFile       string        `json:"token_file"`
 	MaxPendingBytes int           `json:"max_pending_bytes"`
@@ -67,7 +68,7 @@ func (c command) obey(client *lantern.Client) {
 	case "revoke":
 		whom := lantern.Revocation{Subject: c.Sub, ID: c.JTI}
 		if c.Before != nil {
-			whom.Before = time.Unix(*c.Before, 0)
+			whom.Before = time.UnixMilli(int64(*c.Before * 1000))
 		}
 		go func() { c.reportOutcome("done", fields{}, client.Revoke(ctx, whom)) }()
 	case "sign":

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import datetime
 from itertools import count
+from math import ceil
 from time import monotonic
 from typing import Any
 
@@ -12,6 +13,9 @@ from ._addresses import Addresses, backoff
 from ._errors import refusal_of
 from ._replies import PASSING_ERRORS, Reply
 from ._sender import Sender
+
+_UNLISTED_HOMES = "*"
+"""Stands for the homes that one process has yet to list. It holds for that answer alone."""
 
 
 @dataclass(frozen=True)
@@ -40,16 +44,17 @@ def revocation(sub: str | int | None, jti: str | int | None, before: datetime | 
         raise TypeError("give either sub or jti")
     body: dict[str, Any] = {"jti": jti} if sub is None else {"sub": sub}
     if before is not None:
-        body["before"] = int(before.timestamp())
-    stored: set[str] = set()
+        body["before"] = ceil(before.timestamp())  # An iat is rounded down.
+    results: dict[str, str] = {}
 
     def judge(answer: object) -> Reply | None:
         match answer:
             case {"homes": dict(homes)} if homes:
-                stored.update(home for home in homes if homes[home] == "stored")
-                if lacking := sorted(homes.keys() - stored):
+                results.pop(_UNLISTED_HOMES, None)
+                results.update({it: str(homes[it]) for it in homes if results.get(it) != "stored"})
+                if lacking := sorted(home for home in results if results[home] != "stored"):
                     message = f"not stored in {', '.join(lacking)}; revoke it again later"
-                    return Reply.failed(str(homes[lacking[0]]), message)
+                    return Reply.failed(results[lacking[0]], message)
                 return Reply()
         return None
 

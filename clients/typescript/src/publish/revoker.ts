@@ -15,6 +15,8 @@ interface Answer {
 
 const ANSWER_WITHIN_MS = 6_000;
 const FINAL_STATUSES = new Set([400, 401, 403, 413]);
+/** Stands for the homes that one process has yet to list. It holds for that answer alone. */
+const UNLISTED_HOMES = '*';
 
 /** Repeats a revocation until every home has stored it, or the time is up. */
 export async function revoke(
@@ -25,16 +27,19 @@ export async function revoke(
 ): Promise<void> {
   const addresses = Addresses.of(urls, 'http', '/v1/revoke');
   const tokens = new Tokens(token);
-  const body = JSON.stringify(whom);
+  const body = bodyOf(whom);
   const deadlineMs = steadyMs() + timeoutMs;
-  const stored = new Set<string>();
+  const results = new Map<string, string>();
   for (let failures = 0; ; failures++) {
     const url = addresses.current;
     const { status, homes, error = 'unreachable', message } = await post(url, body, tokens);
     let obstacle = new LanternError(error, `${url}: ${message ?? `status ${status}`}`);
     if (homes) {
-      for (const [home, result] of Object.entries(homes)) if (result === 'stored') stored.add(home);
-      const lacking = Object.entries(homes).filter(([home]) => !stored.has(home));
+      results.delete(UNLISTED_HOMES);
+      for (const [home, result] of Object.entries(homes)) {
+        if (results.get(home) !== 'stored') results.set(home, result);
+      }
+      const lacking = [...results].filter(([, result]) => result !== 'stored');
       if (!lacking[0]) return;
       const names = lacking.map(([home]) => home).join(', ');
       obstacle = new LanternError(lacking[0][1], `not stored in ${names}; revoke it again later`);
@@ -44,6 +49,15 @@ export async function revoke(
     addresses.failed(url);
     await new Promise((resolve) => setTimeout(resolve, waitMs));
   }
+}
+
+function bodyOf(whom: Revoked): string {
+  return JSON.stringify(whom, (field, value) => {
+    if (typeof value !== 'number') return value;
+    if (field === 'before') return Math.ceil(value); // An iat is rounded down.
+    if (Number.isSafeInteger(value)) return value;
+    throw new LanternError('bad_request', `${field} is not an exact whole number; give a string`);
+  });
 }
 
 async function post(

@@ -116,9 +116,10 @@ public final class Publisher implements AutoCloseable {
     carryOut(RepeatableCall.revocation(Map.of("sub", subject)));
   }
 
-  /** The same, but it spares the tokens that were issued from this second on. */
+  /** The same for the tokens that were issued before that time, or within its second. */
   public void revokeUser(String subject, Instant before) throws InterruptedException {
-    carryOut(RepeatableCall.revocation(Map.of("sub", subject, "before", before.getEpochSecond())));
+    long roundedUp = before.getEpochSecond() + Integer.signum(before.getNano());
+    carryOut(RepeatableCall.revocation(Map.of("sub", subject, "before", roundedUp)));
   }
 
   /** As {@link #revokeUser(String)}, for the one token with this {@code jti}. */

@@ -2,7 +2,6 @@ package lantern.client;
 
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,8 +18,11 @@ record RepeatableCall(
     String home, String path, Map<String, Object> body, Function<byte[], Optional<Reply>> judge) {
   private static final Reply DONE = new Reply.PerEvent(List.of(), OptionalLong.empty());
 
+  /** Stands for the homes that one process has yet to list. It holds for that answer alone. */
+  private static final String UNLISTED_HOMES = "*";
+
   static RepeatableCall revocation(Map<String, Object> whom) {
-    var stored = new HashSet<String>();
+    var results = new TreeMap<String, String>();
     return new RepeatableCall(
         "",
         "revoke",
@@ -28,14 +30,16 @@ record RepeatableCall(
         answer -> {
           var homes = scalarsAt("/homes", answer);
           if (homes.isEmpty()) return Optional.empty();
-          for (var home : homes.entrySet()) {
-            if (home.getValue().equals("stored")) stored.add(home.getKey());
-          }
-          homes.keySet().removeAll(stored);
-          if (homes.isEmpty()) return Optional.of(DONE);
-          var names = String.join(", ", homes.keySet());
+          results.remove(UNLISTED_HOMES);
+          homes.forEach(
+              (home, code) ->
+                  results.merge(home, code, (was, is) -> was.equals("stored") ? was : is));
+          var lacking = new TreeMap<>(results);
+          lacking.values().removeIf("stored"::equals);
+          if (lacking.isEmpty()) return Optional.of(DONE);
+          var names = String.join(", ", lacking.keySet());
           var message = "not stored in " + names + "; revoke it again later";
-          return Optional.of(new Reply.Whole(homes.firstEntry().getValue(), message));
+          return Optional.of(new Reply.Whole(lacking.firstEntry().getValue(), message));
         });
   }
 

@@ -86,6 +86,16 @@ final class TokenClaims {
     if (!hasBegun(claims.get("nbf"), nowMillis)) {
       return new Refused("the token's nbf is not a number, or over 5 s ahead; check the clocks");
     }
+    if (TokenNames.objection(claims).orElse(null) instanceof String cause)
+      return new Refused(cause);
+    long issuedAt = issuedAt(claims);
+    if (issuedAt > nowMillis / 1000 + TokenId.MAX_AHEAD_SECONDS) {
+      if (claims.get("sub") != null) {
+        return new Refused(
+            "the token's iat is over 5 s ahead, so it could not be revoked; check the clocks");
+      }
+      issuedAt = 0; // A jti is revoked whatever its date.
+    }
     if (claims.get("lantern") == null) {
       return new Refused("the token has no claim named exactly lantern at its top level");
     }
@@ -114,22 +124,20 @@ final class TokenClaims {
             Boolean.TRUE.equals(rights.get("admin")),
             Boolean.TRUE.equals(rights.get("revoke")),
             millis(expiry),
-            id(claims),
+            new TokenId(key(Claim.SUB, claims), key(Claim.JTI, claims), issuedAt),
             limits.get());
     return new Accepted(grant, user);
   }
 
   /** An {@code iat} in milliseconds counts as none. Otherwise no revocation could reach it. */
-  private static TokenId id(Map<String, Object> claims) {
-    long issuedAt = claims.get("iat") instanceof Number at ? at.longValue() : 0;
-    return new TokenId(
-        key(Claim.SUB, claims.get("sub")),
-        key(Claim.JTI, claims.get("jti")),
-        issuedAt > 0 && issuedAt < YEAR_10000_SECONDS ? issuedAt : 0);
+  private static long issuedAt(Map<String, Object> claims) {
+    long second = claims.get("iat") instanceof Number at ? at.longValue() : 0;
+    return second > 0 && second < YEAR_10000_SECONDS ? second : 0;
   }
 
-  private static @Nullable RevocationKey key(Claim claim, @Nullable Object value) {
-    return value == null ? null : RevocationKey.of(claim, value.toString());
+  private static @Nullable RevocationKey key(Claim claim, Map<String, Object> claims) {
+    Object name = claims.get(claim.toString());
+    return name == null ? null : RevocationKey.of(claim, name.toString());
   }
 
   /** The library writes and reads only arrays and objects. */

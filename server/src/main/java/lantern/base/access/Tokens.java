@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSObject;
+import java.io.IOException;
 import java.security.MessageDigest;
 import java.text.ParseException;
 import java.time.Clock;
@@ -118,8 +119,9 @@ final class Tokens implements Access {
       }
       Map<String, Object> claims = parsed.getPayload().toJSONObject();
       if (claims == null) return new Refused("the token's payload is not a JSON object");
+      TokenNames.restoreDigits(claims, parsed.getPayload());
       return TokenClaims.judge(parsed.getSigningInput(), claims, parties, nowMillis);
-    } catch (ParseException | JOSEException | RuntimeException e) {
+    } catch (ParseException | JOSEException | IOException | RuntimeException e) {
       // The library throws unchecked exceptions for some malformed headers.
       return new Refused("the token is not a signed JWT: three base64url parts, joined by dots");
     }

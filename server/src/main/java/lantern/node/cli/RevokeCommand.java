@@ -41,8 +41,10 @@ final class RevokeCommand implements Callable<Integer> {
   @Option(
       names = "--before",
       paramLabel = "SECONDS",
-      description = "With --sub: only tokens whose iat is under this. Default: now.")
-  private @Nullable Long before;
+      description =
+          "With --sub: only tokens whose iat is under this. A fraction is rounded up."
+              + " Default: the end of this second.")
+  private @Nullable Double before;
 
   @Mixin private ClientOptions client = new ClientOptions();
 
@@ -53,7 +55,7 @@ final class RevokeCommand implements Callable<Integer> {
     var body = new LinkedHashMap<String, Object>();
     if (sub != null) body.put("sub", sub);
     if (jti != null) body.put("jti", jti);
-    if (before != null) body.put("before", before);
+    if (before != null) body.put("before", (long) Math.ceil(before));
     try (HttpClient http = client.http()) {
       for (String url : client.urls()) {
         try {

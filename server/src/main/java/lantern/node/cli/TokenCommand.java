@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import lantern.base.access.Grant;
 import lantern.base.access.Mint;
@@ -115,8 +114,9 @@ final class TokenCommand implements Runnable {
     var limits = new TokenLimits("", eventsPerSecond, bytesPerSecond, topics);
     Instant now = Instant.now();
     var names = new LinkedHashMap<String, Object>();
-    if (sub != null) names.putAll(Map.of("sub", sub, "iat", now.getEpochSecond()));
+    if (sub != null) names.put("sub", sub);
     if (jti != null) names.put("jti", jti);
+    if (!names.isEmpty()) names.put("iat", now.getEpochSecond());
     long expiry = now.plus(ttl).toEpochMilli();
     var grant =
         new Grant(

@@ -1,16 +1,16 @@
 package lantern.edge.port.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.HashSet;
 import lantern.base.access.Access;
 import lantern.base.access.Grant;
+import lantern.base.identity.TokenId;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.revocation.Revocation;
 
 /** The body of {@code POST /v1/revoke}. */
 public final class RevokeBody {
-  /** The caller's clock may be ahead of ours. */
-  private static final long MAX_AHEAD_SECONDS = 5;
-
   private static final String SHAPE =
       "send {\"sub\":USER}, with an optional before, or {\"jti\":ID}";
 
@@ -44,7 +44,7 @@ public final class RevokeBody {
     if (jti != null && sub == null && before == null) return Revocation.ofToken(jti);
     if (jti != null || sub == null) throw Refusal.badRequest(SHAPE);
     long nowSeconds = Math.ceilDiv(nowMillis + 1, 1000);
-    if (before != null && before > nowSeconds + MAX_AHEAD_SECONDS) {
+    if (before != null && before > nowSeconds + TokenId.MAX_AHEAD_SECONDS) {
       throw Refusal.badRequest(
           "before is over 5 s ahead; give seconds since 1970, not milliseconds, or leave it out");
     }
@@ -53,10 +53,10 @@ public final class RevokeBody {
 
   /** Some issuers make it a number. */
   private static String name(JsonReader json, String field) throws Refusal {
-    String name =
-        json.isAtString()
-            ? json.string(field)
-            : String.valueOf(json.positiveInteger(field + ", unless it is a string,"));
+    boolean isText = json.isAtString();
+    String name = isText ? json.string(field) : new String(json.value(), UTF_8);
+    if (!isText && !name.matches("0|-?[1-9][0-9]*"))
+      throw Refusal.badRequest(field + " must be a string, or a whole number in plain digits");
     if (name.isEmpty()) throw Refusal.badRequest(field + " is empty");
     return name;
   }
