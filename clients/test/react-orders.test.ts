@@ -1,6 +1,6 @@
 // Ann leaves and Bob comes, in every order in which an application may tell `useLantern` of that.
 
-import { deepEqual, ok } from 'node:assert/strict';
+import { deepEqual } from 'node:assert/strict';
 import { test } from 'node:test';
 import { HOOKS, render } from './react.ts';
 
@@ -77,34 +77,34 @@ const PAGE = `${HOOKS}
     }
 
     await change({ user: 'ann', token: 'ann' });
+    if (subs !== 'ids' && !paired) {
+      if (!(await until(() => run.errors.join().includes('token: {user, jwt}')))) return 'no cure is named';
+      for (const step of steps) await change(step);
+      show(undefined);
+      return run.sent[0];
+    }
     if (!(await until(() => run.sent.includes('ann used ann')))) return 'Ann is locked out';
     if (run.errors.length > 0) return run.errors[0];
-    let cameToAnn = false;
-    for (const step of steps) {
-      await change(step);
-      cameToAnn ||= state.user === 'ann' && state.token === 'bob';
-    }
-    // With no sub, nothing tells that from a refresh of hers, so he needs another.
-    if (subs === 'none' && cameToAnn && !paired) await change({ token: 'bob2' });
+    for (const step of steps) await change(step);
     if (!(await until(() => run.sent.includes('bob used ' + state.token)))) return 'Bob is locked out';
     show(undefined);
-    return run.sent.find((line) => line.startsWith('bob used ann'));
+    return run.sent.find((line) => /^(bob used ann|ann used bob)/.test(line));
   };`;
 
 for (const form of ['text', 'function']) {
-  for (const subs of ['ids', 'others', 'none']) {
-    test(`Bob uses his token and never Ann's, as ${form}, with ${subs} for subs`, async (t) => {
+  for (const [promise, subs, paired] of [
+    ["Bob uses his token and never Ann's, by its sub", 'ids', false],
+    ['a token with its user needs no sub', 'none', true],
+    ['a token with its user may have any sub', 'others', true],
+    ['a bare token with no sub is never used', 'none', false],
+    ['a bare token whose sub is not the user is never used', 'others', false],
+  ]) {
+    test(`${promise}, in any order and however late, as ${form}`, async (t) => {
       const { page } = await render(t, { addresses: () => ['http://replica.invalid'] }, PAGE, {});
       await page.waitForFunction('window.show');
-      // A token that has no sub and is first seen after Ann has left cannot be known as hers.
-      const refreshed =
-        subs === 'none'
-          ? orders().map((steps) => [{ token: 'ann2' }, ...steps])
-          : orders({ token: 'ann2' });
-      ok(refreshed.length >= 26);
-      for (const steps of [...orders(), ...refreshed]) {
+      for (const steps of [...orders(), ...orders({ token: 'ann2' })]) {
         for (const remounts of [false, true]) {
-          const scene = { steps, form, subs, remounts };
+          const scene = { steps, form, subs, remounts, paired };
           const wrong = await page.evaluate(`play(${JSON.stringify(scene)})`);
           deepEqual({ ...scene, wrong }, { ...scene, wrong: undefined });
         }
@@ -112,30 +112,3 @@ for (const form of ['text', 'function']) {
     });
   }
 }
-
-for (const form of ['text', 'function']) {
-  test(`a token with its user needs no sub, in any order and however late, as ${form}`, async (t) => {
-    const { page } = await render(t, { addresses: () => ['http://replica.invalid'] }, PAGE, {});
-    await page.waitForFunction('window.show');
-    for (const steps of [...orders(), ...orders({ token: 'ann2' })]) {
-      for (const remounts of [false, true]) {
-        const scene = { steps, form, subs: 'none', remounts, paired: true };
-        const wrong = await page.evaluate(`play(${JSON.stringify(scene)})`);
-        deepEqual({ ...scene, wrong }, { ...scene, wrong: undefined });
-      }
-    }
-  });
-}
-
-test("Bob's token may come first, though React skipped a clean-up of Ann's", async (t) => {
-  // As React 18 does for a component that is removed while it is suspended.
-  const skipping = `${PAGE}
-    const react = require('react');
-    const { useInsertionEffect } = react;
-    react.useInsertionEffect = (effect, deps) => useInsertionEffect(() => void effect(), deps);`;
-  const { page } = await render(t, { addresses: () => ['http://replica.invalid'] }, skipping, {});
-  await page.waitForFunction('window.show');
-  const steps = [{ mount: 1 }, { token: 'bob' }, { user: 'bob' }];
-  const scene = { steps, form: 'text', subs: 'others', remounts: false };
-  deepEqual(await page.evaluate(`play(${JSON.stringify(scene)})`), undefined);
-});

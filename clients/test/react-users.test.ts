@@ -109,11 +109,27 @@ for (const token of ['session.token', 'async () => session.token']) {
 }
 
 test('a token that changes before its user does not lock the new user out', async (t) => {
-  const { shows, tokens, change } = await annsPage(t);
-  await change({ token: tokens.bob });
-  await shows('nothing forbidden');
-  await change({ user: 'bob', token: tokens.bobInvited });
+  const { page, shows, tokens, change } = await annsPage(t);
+  await change({ token: tokens.bobInvited });
+  await page.waitForFunction('errors.join().includes("is not `user`")');
+  await change({ user: 'bob' });
   await shows('all of bob live');
+});
+
+test('a page that loads with Bob signed in does not use the token that Ann left', async (t) => {
+  const { shows, sockets } = await render(
+    t,
+    cluster,
+    `${HOOKS}
+    function App() {
+      const [error, onError] = useState();
+      const lantern = useLantern({ addresses, user: 'bob', token: () => get('/stored'), onError });
+      return <p>{useStatus(lantern, 'sydney/ann/board')} {error?.code}</p>;
+    }`,
+    { '/stored': () => cluster.token(600, ['sydney/ann/*'], 'ann') },
+  );
+  await shows('connecting no_token');
+  equal(sockets.length, 0);
 });
 
 test("her slow snapshot does not land on the next user's page", async (t) => {

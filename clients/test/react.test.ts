@@ -131,7 +131,7 @@ test('a board whose apply throws is loaded again, and its badge says so meanwhil
     rig.cluster,
     `${HOOKS}
     function App() {
-      const lantern = useLantern({ addresses, user: 'ann', token: '${rig.cluster.token(600)}' });
+      const lantern = useLantern({ addresses, user: 'ann', token: '${rig.cluster.token(600, [topic], 'ann')}' });
       const { board } = useBoard(lantern, '${topic}', {
         load: () => get('/board'),
         apply: (cards, { data }) => [...cards, data.card.name],

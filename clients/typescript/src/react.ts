@@ -1,6 +1,6 @@
 // Everything here starts in an effect and ends in its clean-up, so StrictMode may run it twice.
 
-import { useEffect, useInsertionEffect, useRef } from 'react';
+import { useEffect, useRef } from 'react';
 import type { LanternError } from './error.ts';
 import { followInGroup } from './groups.ts';
 import { Lantern, type LanternOptions } from './lantern.ts';
@@ -15,8 +15,8 @@ export type { UserToken } from './user-tokens.ts';
 
 export interface ClientOptions extends Omit<LanternOptions, 'token'> {
   /**
-   * `{user, jwt}` as your backend issued them, or a function that fetches that. A bare JWT works too.
-   * The function returns `null` if the user is signed out.
+   * `{user, jwt}` as your backend issued them, or a function that fetches that. A bare JWT works
+   * only if its `sub` is the `user`. The function returns `null` if the user is signed out.
    */
   token?: GivenToken | (() => GivenToken | null | Promise<GivenToken | null>);
   /** The id of whoever is signed in, or `null` for nobody. A `token` needs it. */
@@ -66,7 +66,7 @@ const NEEDS_USER =
   "useLantern needs `user` with a token: the signed-in user's id, or null for nobody";
 
 /** Kept for the page, since signing out often unmounts the component. */
-const tokens = new UserTokens((message) => console.warn(message));
+const tokens = new UserTokens();
 
 /** A client for one `user`. It is undefined until it is that user's, and while nobody is signed in. */
 export function useLantern(options: ClientOptions): Lantern | undefined {
@@ -78,15 +78,10 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
   const bare = typeof token === 'string' ? token : undefined;
   const pair = typeof token === 'object' ? token : undefined;
   const latest = useLatest(options);
-  // No client may ever ask for this text. This kind of effect runs even in a hidden `Activity`.
-  useInsertionEffect(() => tokens.rendered(user, latest, bare), [user, bare, latest]);
-  useInsertionEffect(() => () => tokens.unmounted(latest), [latest]);
-  // React 18 skips that clean-up if the component is removed while it is suspended.
-  useEffect(() => () => tokens.unmounted(latest), [latest]);
   const identity = [JSON.stringify([addresses, options.homes]), user, isSignedOut, Boolean(token)];
   const lantern = useOwned<Lantern | undefined>(identity, undefined, (show) => {
     if (isSignedOut) return;
-    const jwtOf = tokens.readerFor(user, latest);
+    const jwtOf = tokens.readerFor(user);
     const ownToken = async () => {
       const source = latest.current.token ?? '';
       const given = typeof source === 'function' ? await source() : source;

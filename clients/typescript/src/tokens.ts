@@ -110,10 +110,11 @@ export class Tokens {
   }
 }
 
-/** Undefined also for text that is no JWT, which is reported when it is used. */
+/** Undefined also for text that is no JWT, and for a number that may have been rounded. */
 export function subOf(token: string): string | undefined {
   try {
-    return claimsOf(token).sub?.toString() || undefined;
+    const { sub } = claimsOf(token);
+    return typeof sub === 'string' || Number.isSafeInteger(sub) ? `${sub}` : undefined;
   } catch {
     return undefined;
   }

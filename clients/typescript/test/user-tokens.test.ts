@@ -1,24 +1,22 @@
-import { deepEqual, equal, match, throws } from 'node:assert/strict';
+import { equal, throws } from 'node:assert/strict';
 import { test } from 'node:test';
 import { type UserToken, UserTokens } from '../src/user-tokens.ts';
 
 const jwt = (sub: string) => `h.${Buffer.from(JSON.stringify({ sub })).toString('base64url')}.s`;
 
 function page() {
-  const warnings: string[] = [];
-  const tokens = new UserTokens((message) => warnings.push(message));
-  return { warnings, signIn: (user: string | number) => tokens.readerFor(user, 'hook') };
+  const tokens = new UserTokens();
+  return { signIn: (user: string | number) => tokens.readerFor(user) };
 }
 
 test('a token of hers that is first seen after she has left is not used for Bob', () => {
-  const { signIn, warnings } = page();
+  const { signIn } = page();
   const [anns, bobs] = [jwt('login of ann'), jwt('login of bob')];
   signIn('ann');
   const bob = signIn('bob');
   throws(() => bob({ user: 'ann', jwt: anns }), /another user/);
   equal(bob({ user: 'bob', jwt: bobs }), bobs);
   equal(signIn('ann')({ user: 'ann', jwt: anns }), anns);
-  deepEqual(warnings, []);
 });
 
 test('an id is the same as a number and as text', () => {
@@ -41,14 +39,4 @@ test('an answer of another shape is an error that says what to pass', () => {
     { error: 401 },
   ];
   for (const answer of wrong) throws(() => ann(answer as UserToken), /\{user, jwt\}/);
-});
-
-test('a page warns once, when it has to guess between two users', () => {
-  const { signIn, warnings } = page();
-  signIn('ann')(jwt('a'));
-  signIn('bob')(jwt('bob'));
-  equal(warnings.length, 0);
-  for (const user of ['cy', 'di']) signIn(user)(jwt(`login of ${user}`));
-  equal(warnings.length, 1);
-  match(warnings[0] as string, /token: \{user, jwt\}/);
 });
