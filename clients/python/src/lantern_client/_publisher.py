@@ -11,6 +11,7 @@ from ._dispatcher import Dispatcher
 from ._drafts import RESET, Draft, PublishOptions
 from ._errors import IncompleteError, LanternError
 from ._groups import grouped
+from ._loop import LastingLoop
 from ._orders import Order, revocation
 from ._publisher_base import PublisherBase
 from ._values import Receipt
@@ -122,10 +123,17 @@ class Publisher(PublisherBase):
         done.result()
 
     def _start(self) -> Dispatcher:
-        self._dispatcher = Dispatcher(self._settings, asyncio.new_event_loop())
+        loop = LastingLoop()
+        try:
+            dispatcher = Dispatcher(self._settings, loop)
+            loop.start_workers()
+            threading.Thread(None, _run, _THREAD_NAME, [loop], daemon=True).start()
+        except Exception:
+            loop.close()
+            raise
+        self._dispatcher = dispatcher  # Only now, or `close` would wait for a loop that never ran.
         self._started.add(self)
-        threading.Thread(None, _run, _THREAD_NAME, [self._dispatcher.loop], daemon=True).start()
-        return self._dispatcher
+        return dispatcher
 
     def _wait_for(self, step: Callable[[Dispatcher], Coroutine[None, None, None]]) -> None:
         _require_may_block()
