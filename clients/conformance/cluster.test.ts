@@ -8,6 +8,7 @@ import { Adapter, outcomes, type Report } from './adapter.ts';
 import { ApiCheck } from './api-files.ts';
 import { startCheckingProxy } from './checking-proxy.ts';
 import { LIBRARIES, type Library } from './libraries.ts';
+import { ODD_DATA } from './odd-data.ts';
 
 let cluster: Cluster;
 const running: (Library & { adapter: Adapter })[] = [];
@@ -19,6 +20,21 @@ before(async () => {
   }
 });
 after(() => Promise.all([cluster.stop(), ...running.map(({ adapter }) => adapter.stop())]));
+
+for (const [index, { name }] of LIBRARIES.entries()) {
+  test(`${name} publishes, delivers and watches whatever a replica accepts`, async (t) => {
+    const settings = { addresses: cluster.addresses('lisbon'), token: cluster.token(3_600) };
+    const client = (running[index] as { adapter: Adapter }).adapter.open(t, settings);
+    for (const [kind, json] of ODD_DATA.entries()) {
+      const topic = `lisbon/${name}/odd-${kind}`;
+      deepEqual(await outcomes([client.publish(topic, json)]), [1], topic);
+      for (const seen of [client.subscribe(topic, { cursor: '0' }), client.watch(topic)]) {
+        await until(`${topic} is read`, () => seen.all.at(-1)?.json === json);
+        await seen.close();
+      }
+    }
+  });
+}
 
 test('each library stores and delivers every event once and in order, under kills', async (t) => {
   const [check, [first, ...others]] = [new ApiCheck(), cluster.addresses('lisbon')];

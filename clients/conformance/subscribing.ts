@@ -4,6 +4,7 @@ import { deepEqual, equal, ok } from 'node:assert/strict';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { until } from '../test/cluster.ts';
 import { range } from '../typescript/test/fakes.ts';
+import { ODD_DATA } from './odd-data.ts';
 import { type Cases, TOPIC, TokenFile } from './scene.ts';
 import { type AskStep, type Peer, ScriptedServer } from './scripted-server.ts';
 
@@ -69,6 +70,27 @@ export const SUBSCRIBING: Cases = {
   'a repeated number is not delivered': resumesAfter((peer) => peer.send(event(1)), 'protocol'),
   'a frame that is not JSON ends the socket': resumesAfter((peer) => peer.send('{"ty'), 'protocol'),
 
+  async 'a silent socket is left, however often the application subscribes'({ server, openAlone }) {
+    server.emit(topic, 1);
+    const client = openAlone();
+    const seen = client.subscribe(topic, START);
+    await seen.first();
+    lastPeer(server).isSilent = true;
+    server.emit(topic, 2);
+    let isWaiting = true;
+    const subscribeOften = async () => {
+      for (let count = 0; isWaiting; count++) {
+        const brief = client.subscribe(`lisbon/brief/${count}`);
+        await sleep(20);
+        await brief.close();
+      }
+    };
+    const both = seen.outline(2).finally(() => {
+      isWaiting = false;
+    });
+    deepEqual((await Promise.all([both, subscribeOften()]))[0], events(2));
+  },
+
   async 'an answer from another place than the cursor is not believed'({ server, open }) {
     server.emit(topic, 1, 2, 3);
     server.askSteps.push(sends(subscribed(2), event(3)));
@@ -76,24 +98,15 @@ export const SUBSCRIBING: Cases = {
   },
 
   async 'data arrives as exact text'({ server, open }) {
-    const texts = [
-      '{"id":9007199254740993,"price":1.10,"data":"\\u00e9 é 🏮 \\"}"}',
-      'null',
-      '1e999',
-      '"\\ud83d"',
-      '9'.repeat(5_000),
-      '['.repeat(500) + ']'.repeat(500),
-      `"${'x'.repeat(262_000)}"`,
-    ];
-    const odd = 'lisbon/"data":\\ é';
-    server.emit(odd, ...texts);
-    server.emit(topic, ...texts);
+    const odd = 'lisbon/"data":\\ é\\ud83d';
+    server.emit(odd, ...ODD_DATA);
+    server.emit(topic, ...ODD_DATA);
     const client = open();
     for (const seen of [client.subscribe(odd, START), client.subscribe(topic, START)]) {
-      await seen.outline(texts.length);
+      await seen.outline(ODD_DATA.length);
       deepEqual(
         seen.all.map(({ cursor, json }) => [cursor, json]),
-        texts.map((json, index) => [`e-${index + 1}`, json]),
+        ODD_DATA.map((json, index) => [`e-${index + 1}`, json]),
       );
     }
   },

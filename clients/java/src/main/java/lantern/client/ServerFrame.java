@@ -15,13 +15,16 @@ final class ServerFrame {
   private List<String> regions = List.of();
 
   ServerFrame(String text) {
-    try (var parser = Wire.JSON.createParser(text)) {
+    var masked = Wire.maskSurrogates(text);
+    boolean isMasked = !masked.equals(text);
+    try (var parser = Wire.JSON.createParser(masked)) {
       parser.nextToken();
       for (var name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         var token = parser.nextToken();
         if (name.equals("data")) members.put(name, exactValue(parser, text));
         else if (name.equals("regions")) regions = Wire.strings(parser);
-        else if (token == JsonToken.VALUE_STRING) members.put(name, parser.getText());
+        else if (token == JsonToken.VALUE_STRING)
+          members.put(name, isMasked ? unquote(exactValue(parser, text)) : parser.getText());
         else if (token.isNumeric()) members.put(name, parser.getNumberValue());
         else parser.skipChildren();
       }
@@ -62,6 +65,12 @@ final class ServerFrame {
     long start = parser.currentTokenLocation().getCharOffset();
     parser.skipChildren().finishToken();
     return text.substring((int) start, (int) parser.currentLocation().getCharOffset());
+  }
+
+  private static String unquote(String json) throws IOException {
+    try (var parser = Wire.JSON.createParser(json)) {
+      return parser.nextTextValue();
+    }
   }
 
   private static SubscribeException lacks(String name) {

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class SocketSession implements AutoCloseable {
   static final int HEARTBEAT_SECONDS = 2;
   private static final long TICK_MILLIS = 100;
+
+  /** A longer time between two looks at the socket shows that this process was paused. */
+  private static final long LONGEST_TICK_MILLIS = 1_000;
+
   private static final long SHORTEST_TOKEN_USE_MILLIS = 1_000;
 
   /** A large frame is given the time that it needs at 32 kbit/s. */
@@ -34,8 +38,10 @@ final class SocketSession implements AutoCloseable {
   private @Nullable Thread renewal;
   private boolean isAccepted;
 
-  /** Counted only while it waits for a frame, so a slow listener is not silence. */
+  /** Since the listeners finished with the last frame, so a slow listener is not silence. */
   private long silenceMillis;
+
+  private long countedAtMillis = steadyMillis();
 
   SocketSession(TextSocket socket, TopicSubscriber.Settings settings, Map<String, String> seals) {
     this.socket = socket;
@@ -70,15 +76,24 @@ final class SocketSession implements AutoCloseable {
 
   /** Handles frames for one tick, or until it is woken. Returns how long it has been silent. */
   long serve() throws IOException, InterruptedException {
-    long untilMillis = System.nanoTime() / 1_000_000 + TICK_MILLIS;
+    long untilMillis = steadyMillis() + TICK_MILLIS;
     do {
       var text = socket.next(TICK_MILLIS);
-      if (text == null) silenceMillis += TICK_MILLIS;
-      if (text == null || text.isEmpty()) break;
+      if (text == null || text.isEmpty()) {
+        long nowMillis = steadyMillis();
+        silenceMillis += Math.min(nowMillis - countedAtMillis, LONGEST_TICK_MILLIS);
+        countedAtMillis = nowMillis;
+        break;
+      }
       silenceMillis = 0;
       receive(new ServerFrame(text));
-    } while (System.nanoTime() / 1_000_000 < untilMillis);
+      countedAtMillis = steadyMillis();
+    } while (countedAtMillis < untilMillis);
     return silenceMillis;
+  }
+
+  private static long steadyMillis() {
+    return System.nanoTime() / 1_000_000;
   }
 
   /** Tells the application that the homes which this socket served are out of reach. */

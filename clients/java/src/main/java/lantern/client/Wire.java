@@ -166,13 +166,21 @@ final class Wire {
 
   /** Text such as {@code 1,"topic":"x"} must not be able to reach outside its own event. */
   static void requireOneValue(String json) {
-    try (var parser = JSON.createParser(json)) {
+    try (var parser = JSON.createParser(maskSurrogates(json))) {
       if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
         throw new JsonParseException(parser, "expected exactly one value");
       }
     } catch (IOException e) {
       throw new IllegalArgumentException("the event's data is not JSON: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * The same JSON, token for token and offset for offset, but with other characters in place of
+   * escaped surrogates. JSON allows half of a pair in a member's name, and Jackson refuses it.
+   */
+  static String maskSurrogates(String json) {
+    return json.replace("\\ud", "\\u1").replace("\\uD", "\\u1");
   }
 
   /** Encoding would turn half of a surrogate pair into a question mark, and so alter the event. */

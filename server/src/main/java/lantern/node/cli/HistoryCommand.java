@@ -3,10 +3,6 @@ package lantern.node.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.URI;
@@ -17,11 +13,12 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import lantern.base.config.ConfigException;
 import lantern.base.config.Notation;
+import lantern.edge.port.protocol.HistoryPage;
+import lantern.edge.port.protocol.Refusal;
 import lantern.node.admin.AdminError;
 import lantern.node.admin.Json;
 import org.jspecify.annotations.Nullable;
@@ -40,17 +37,6 @@ import picocli.CommandLine.Parameters;
 final class HistoryCommand implements Callable<Integer> {
   private static final int DEFAULT_LAST = 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-
-  /** A replica accepts numbers and names of any length. */
-  private static final JsonFactory PAGES =
-      JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNumberLength(Integer.MAX_VALUE)
-                  .maxNameLength(Integer.MAX_VALUE)
-                  .build())
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .build();
 
   @Parameters(paramLabel = "TOPIC", description = "Such as lisbon/acme/roadmap.")
   private String topic = "";
@@ -103,7 +89,8 @@ final class HistoryCommand implements Callable<Integer> {
   }
 
   /** From the first replica that can answer. */
-  private String fetch(HttpClient http, String start) throws IOException, InterruptedException {
+  private HistoryPage fetch(HttpClient http, String start)
+      throws IOException, InterruptedException {
     String failure = "";
     for (String url : client.urls()) {
       var page =
@@ -113,13 +100,13 @@ final class HistoryCommand implements Callable<Integer> {
       Credentials.given().ifPresent(jwt -> request.header("Authorization", "Bearer " + jwt));
       try {
         var reply = http.send(request.build(), BodyHandlers.ofByteArray());
-        if (reply.statusCode() == 200) return new String(reply.body(), UTF_8);
+        if (reply.statusCode() == 200) return HistoryPage.read(reply.body());
         var error = Json.read(reply.body(), AdminError.class);
         failure =
             reply.statusCode() == 404
                 ? url + " is not a client port"
                 : error.error() + ": " + error.message();
-      } catch (IOException e) {
+      } catch (IOException | Refusal e) {
         failure = "cannot read " + url + ": " + e;
       }
     }
@@ -127,22 +114,8 @@ final class HistoryCommand implements Callable<Integer> {
   }
 
   /** Prints a page's events byte for byte, and returns its other fields. */
-  private Map<String, String> print(String page) throws IOException {
-    var fields = new HashMap<String, String>();
-    try (JsonParser json = PAGES.createParser(page.toCharArray())) {
-      json.nextToken();
-      while (json.nextFieldName() instanceof String name) {
-        if (json.nextToken() != JsonToken.START_ARRAY || !name.equals("events")) {
-          fields.put(name, json.skipChildren().getText());
-          continue;
-        }
-        while (json.nextToken() == JsonToken.START_OBJECT) {
-          int from = (int) json.currentTokenLocation().getCharOffset();
-          int to = (int) json.skipChildren().currentLocation().getCharOffset();
-          out.println(Terminal.oneLine(page.substring(from, to)));
-        }
-      }
-    }
-    return fields;
+  private Map<String, String> print(HistoryPage page) {
+    for (String event : page.events()) out.println(Terminal.oneLine(event));
+    return page.fields();
   }
 }

@@ -19,9 +19,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** {@code tail} and {@code publish} against a server that plays back scripted answers. */
+/** The clients' commands, against a server that plays back scripted answers. */
 class ClientCommandsTest {
   private record Answer(int status, String body) {}
+
+  private static final List<String> ODD_DATA =
+      List.of(
+          "{\"half \\ud83d\":1}",
+          "{\"" + "x".repeat(60_000) + "\":1}",
+          "9".repeat(1200),
+          "[".repeat(500) + "]".repeat(500));
 
   private final Queue<Answer> script = new ConcurrentLinkedQueue<>();
   private final List<String> queries = new CopyOnWriteArrayList<>();
@@ -72,13 +79,25 @@ class ClientCommandsTest {
   @Test
   void tailPrintsWhateverAReplicaAccepts() {
     var events =
-        Stream.of("{\"half \\ud83d\":1}", "{\"" + "x".repeat(60_000) + "\":1}", "9".repeat(1200))
+        ODD_DATA.stream()
             .map(data -> "{\"type\":\"event\",\"topic\":\"a/b\",\"seq\":1,\"data\":" + data + "}")
             .toList();
     for (String event : events) script.add(new Answer(200, "data: " + event + "\n\n"));
     script.add(new Answer(200, "data: {\"type\":\"error\",\"error\":\"forbidden\"}\n\n"));
 
-    assertEquals(0, run("tail", "a/b", "--count", "3"));
+    assertEquals(0, run("tail", "a/b", "--count", "4"));
+
+    assertEquals(events, printed.toString(UTF_8).lines().toList());
+  }
+
+  @Test
+  void historyPrintsWhateverAReplicaAccepts() {
+    var events = ODD_DATA.stream().map(data -> "{\"seq\":1,\"data\":" + data + "}").toList();
+    var page = "{\"events\":[%s],\"cursor\":\"e-%d\",\"head\":4}";
+    script.add(new Answer(200, page.formatted(String.join(",", events.subList(0, 2)), 2)));
+    script.add(new Answer(200, page.formatted(String.join(",", events.subList(2, 4)), 4)));
+
+    assertEquals(0, run("history", "a/b"));
 
     assertEquals(events, printed.toString(UTF_8).lines().toList());
   }
