@@ -1,12 +1,30 @@
 package lantern.edge.delivery;
 
-import java.util.ArrayDeque;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import lantern.base.topic.Topics;
 import org.jspecify.annotations.Nullable;
 
-/** One session's reads of the log: which subscriptions want a page, and how many may have one. */
+/**
+ * One session's reads of the log: which subscriptions want a page, and how many may have one.
+ *
+ * <p>A session with a full socket starts no read and soon loses its pages, while a subscription
+ * that sends from memory is always ready. So when those have stalled the socket, pages are owed its
+ * next write.
+ */
 final class Paging {
+  static final int NO_TICKET = 0;
+
+  private static final Comparator<Subscription> BY_TICKET =
+      (one, other) -> one.ticket - other.ticket;
+
   private static final int FIRST_WINDOW = 32;
+
+  /** The longest that a drained socket is kept free for a page. */
+  private static final long OWED_NANOS = SECONDS.toNanos(2);
 
   private final Session session;
   private final Delivery delivery;
@@ -16,7 +34,10 @@ final class Paging {
   private String project = "";
 
   /** Absent while empty, as it is on nearly every connection. */
-  private @Nullable ArrayDeque<Subscription> wanting;
+  private @Nullable Queue<Subscription> wanting;
+
+  /** Odd, so that it is never {@link #NO_TICKET}. It may wrap round. */
+  private int lastTicket = 1;
 
   /** Pages asked for and not yet sent or dropped. */
   private int pages;
@@ -33,6 +54,10 @@ final class Paging {
   private boolean isParked;
 
   private boolean isInLine;
+
+  private boolean hadLastTurn;
+  private boolean isOwedTurn;
+  private long drainedNanos;
 
   Paging(Session session, Delivery delivery) {
     this.session = session;
@@ -53,8 +78,9 @@ final class Paging {
   }
 
   void want(Subscription subscription) {
-    if (wanting == null) wanting = new ArrayDeque<>(8);
-    wanting.addLast(subscription);
+    if (wanting == null) wanting = new PriorityQueue<>(8, BY_TICKET);
+    if (subscription.ticket == NO_TICKET) subscription.ticket = (lastTicket += 2);
+    wanting.add(subscription);
     joinLine();
   }
 
@@ -77,7 +103,7 @@ final class Paging {
     }
     if (isBroad && !fitting.equals(replays)) return; // It moves once its pages are sent.
     while (wanting != null && pages < window && session.canSend()) {
-      Subscription subscription = wanting.removeFirst();
+      Subscription subscription = wanting.remove();
       if (wanting.isEmpty()) wanting = null;
       read(subscription);
     }
@@ -106,15 +132,41 @@ final class Paging {
 
   void unpark() {
     setParked(false);
+    drainedNanos = delivery.nowNanos();
     joinLine();
+    // Before its next turn can fill the socket again.
+    if (isInLine) replays.start(1);
+  }
+
+  /** Returns whether those who need pages go first in it. */
+  boolean beginTurn(long nowNanos) {
+    hadLastTurn = false;
+    isOwedTurn &= nowNanos - drainedNanos < OWED_NANOS;
+    return isOwedTurn;
+  }
+
+  /** All who need a page have asked for it. */
+  void noteAllAsked() {
+    isOwedTurn &= !isIdle();
+  }
+
+  void noteSending() {
+    hadLastTurn = true;
+    isOwedTurn = false;
+  }
+
+  /** Whether the socket is kept free for a page that has yet to come. */
+  boolean holdsOthersBack() {
+    return isOwedTurn && !isIdle() && pages == onTheWay;
   }
 
   void noteKeepingUp() {
-    if (wanting != null) window = Math.min(Session.MAX_TOPICS, window + 1);
+    if (wanting != null && !isOwedTurn) window = Math.min(Session.MAX_TOPICS, window + 1);
   }
 
   void noteStalled() {
     window = 1;
+    isOwedTurn |= !hadLastTurn && !isIdle();
   }
 
   private void read(Subscription subscription) {

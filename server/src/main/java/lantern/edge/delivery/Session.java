@@ -2,6 +2,7 @@ package lantern.edge.delivery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -230,14 +231,27 @@ public final class Session extends Bag.Member {
     if (owesRoundTrip) send(Frame.Unsubscribed.ROUND_TRIP);
     owesRoundTrip = false;
     if (requests.size() > 0) subscriptions.answerRequests(nowNanos);
-    while (hasDue() && hasRoom()) takeDue().serve(nowNanos);
+    if (paging.beginTurn(nowNanos)) serveThoseWhoNeedPages(nowNanos);
+    while (maySendDue() && hasRoom()) takeDue().serve(nowNanos);
     if (!goesOnHolding()) endTurn(nowNanos);
     flush();
     return canSend() && hasMoreNow();
   }
 
+  private void serveThoseWhoNeedPages(long nowNanos) {
+    for (Subscription first : takeDueIf(Subscription::needsPage)) {
+      if (hasRoom()) first.serve(nowNanos);
+      else due = delivery.due.addLast(due, first);
+    }
+    if (hasRoom()) paging.noteAllAsked();
+  }
+
+  private boolean maySendDue() {
+    return hasDue() && !paging.holdsOthersBack();
+  }
+
   private boolean hasMoreNow() {
-    return hasDue() || (requests.size() > 0 && subscriptions.canAnswerRequest());
+    return maySendDue() || (requests.size() > 0 && subscriptions.canAnswerRequest());
   }
 
   /** A head or a page is on its way, and will bring a write of its own. */
@@ -383,7 +397,9 @@ public final class Session extends Bag.Member {
   /** A reader that takes no bytes keeps its positions and nothing else. */
   private void dropPages() {
     paging.noteStalled();
-    if (paging.hasPages()) delivery.due.forEach(due, Subscription::dropPage);
+    if (!paging.hasPages()) return;
+    delivery.due.forEach(due, Subscription::dropPage);
+    takeDueIf(Subscription::returnToLine);
   }
 
   private void ask(ClientRequests.Request request) {
@@ -402,6 +418,19 @@ public final class Session extends Bag.Member {
     Subscription first = delivery.due.first(due);
     due = delivery.due.removeFirst(due);
     return first;
+  }
+
+  /** The others keep their order. */
+  private List<Subscription> takeDueIf(Predicate<Subscription> isTaken) {
+    var taken = new ArrayList<Subscription>();
+    int others = LinkedQueues.EMPTY;
+    while (hasDue()) {
+      Subscription next = takeDue();
+      if (isTaken.test(next)) taken.add(next);
+      else others = delivery.due.addLast(others, next);
+    }
+    due = others;
+    return taken;
   }
 
   private boolean isPingDue(long nowNanos) {

@@ -51,6 +51,9 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
 
   private @Nullable Page page;
 
+  /** Its place in line for reads, kept until it has had a turn with a page. */
+  int ticket = Paging.NO_TICKET;
+
   /**
    * While behind: it has been sent every event that the home acknowledged before this. Unknown if
    * it brought an old cursor, or fell behind before the home was heard, so that what it lacks may
@@ -115,7 +118,11 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   /** Sends what the outlet has room for, and arranges for the rest. */
   void serve(long nowNanos) {
     if (state == ENDED) return;
-    if (page != null && !sendPage(page, nowNanos)) return;
+    if (page != null) {
+      ticket = Paging.NO_TICKET;
+      session.paging.noteSending();
+      if (!sendPage(page, nowNanos)) return;
+    }
     if (page == null) sendFromMemory();
     if (isCaughtUp() && page == null) {
       state = IDLE;
@@ -135,18 +142,26 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
     }
   }
 
+  boolean needsPage() {
+    return page != null || !hasNextInMemory();
+  }
+
   /** Null if it has ended while waiting, or no longer needs one. */
   Topics.@Nullable Read nextRead() {
     if (state == ENDED) return null;
     var read = read();
-    if (read == null) retry();
-    return read;
+    if (read != null) return read;
+    ticket = Paging.NO_TICKET;
+    retry();
+    return null;
   }
 
   void receive(Page received) {
     page = received;
-    if (!session.paging.hold(received) || state == ENDED) dropPage();
-    if (state == READING && !answered && isShortAndLast(received)) {
+    if (!session.paging.hold(received) || state == ENDED) {
+      dropPage();
+      if (!returnToLine()) retry();
+    } else if (state == READING && !answered && isShortAndLast(received)) {
       state = DUE;
       session.enqueue(this, Session.Cause.SHORT_REPLAY);
     } else {
@@ -156,6 +171,14 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
 
   void retry() {
     if (state == READING) becomeDue();
+  }
+
+  /** If its page was dropped unused, it takes its place in line for reads again. */
+  boolean returnToLine() {
+    if (state == ENDED || ticket == Paging.NO_TICKET) return false;
+    state = READING;
+    session.paging.want(this);
+    return true;
   }
 
   void dropPage() {

@@ -136,7 +136,8 @@ final class Scene {
     @Override
     public void send(Frame frame) {
       frames.add(frame);
-      stalled |= stallsOnEvents && frame instanceof Frame.Published;
+      stalled |=
+          stallsOnEvents && (frame instanceof Frame.Published || frame instanceof Frame.Value);
       unflushed++;
     }
 
