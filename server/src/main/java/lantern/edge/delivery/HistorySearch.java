@@ -8,7 +8,8 @@ import lantern.base.topic.Topics.Page;
 
 /**
  * Finds the earliest cursor that still works, and whose next event is not from before a given time.
- * It reads one event for each halving.
+ * It reads one event for each halving and none twice, so it ends whatever happens to the topic
+ * meanwhile. What it finds may have expired by then.
  */
 public final class HistorySearch {
   /**
@@ -82,15 +83,20 @@ public final class HistorySearch {
   private void take(long seq, Finding finding) {
     switch (finding) {
       case WANTED -> {
-        if (seq == read.after().seq() || halving.isFound(seq)) end(seq);
-        else look(halving.afterGood(seq));
+        if (seq == read.after().seq()) end(seq);
+        else narrow(halving.afterGood(seq));
       }
       case TOO_EARLY, LOST -> {
         isTruncated = finding == Finding.LOST;
-        look(halving.afterLost(seq));
+        narrow(halving.afterLost(seq));
       }
       case UNKNOWN -> result.complete(Optional.empty());
     }
+  }
+
+  private void narrow(long next) {
+    if (halving.isOver()) end(next);
+    else look(next);
   }
 
   private void end(long seq) {

@@ -28,6 +28,11 @@ final class OldestSearch {
     return seq == lost + 1;
   }
 
+  /** Whether the next cursor is the head, or has been found good already. */
+  boolean isOver() {
+    return middle() == good;
+  }
+
   private long middle() {
     return lost + Math.ceilDiv(good - lost, 2);
   }

@@ -53,6 +53,9 @@ record Histories(
   private static final int PAGE_MAX_BYTES = 512 * 1024;
   private static final int BYTES_WHILE_READING = 16 * 1024;
 
+  /** How often a search is made, if each time the start that it finds is lost before it is read. */
+  private static final int MAX_TRIES = 4;
+
   // A cursor past the head is held for a moment: it is either about to be good, or about to be
   // known for one that the home never issued.
   private static final long AHEAD_MAX_NANOS = SECONDS.toNanos(2);
@@ -72,7 +75,13 @@ record Histories(
       int limit,
       Grant grant,
       Reader reader,
-      long arrivedNanos) {}
+      long arrivedNanos,
+      int tries) {
+    Asked again() {
+      return new Asked(
+          topic, start, sinceMillis, limit, grant, reader, System.nanoTime(), tries + 1);
+    }
+  }
 
   private record Call(
       Asked asked,
@@ -81,9 +90,11 @@ record Histories(
       long askedNanos,
       Exchange exchange,
       boolean isTruncated) {
-    Call from(HistorySearch.Found found) {
-      return new Call(
-          asked, read.afterSeq(found.afterSeq()), claim, askedNanos, exchange, found.isTruncated());
+    /** Its page ends at the head that was searched up to: nothing is known of later events. */
+    Call from(HistorySearch.Found found, Cursor head) {
+      int events = (int) Math.min(read.maxEvents(), head.seq() - found.afterSeq());
+      var rest = read.afterSeq(found.afterSeq()).withLimits(events, read.maxBytes());
+      return new Call(asked, rest, claim, askedNanos, exchange, found.isTruncated());
     }
   }
 
@@ -107,11 +118,13 @@ record Histories(
       sinceMillis = OptionalLong.of(Timestamps.parseSince(since.orElse("0")));
     }
     fetch(
-        new Asked(topic, start, sinceMillis, limit(query), grant, reader, System.nanoTime()),
+        new Asked(topic, start, sinceMillis, limit(query), grant, reader, System.nanoTime(), 1),
         exchange);
   }
 
   private void fetch(Asked asked, Exchange exchange) {
+    // Its client has left, so nothing would give back the room that it took.
+    if (exchange.isOver()) return;
     Runnable again = () -> loop.execute(() -> fetch(asked, exchange));
     if (!revoked.fetch(asked.grant, again)) return;
     if (!topics.fetchFor(asked.reader.user, asked.topic, again)) return;
@@ -149,8 +162,25 @@ record Histories(
       exchange.whenOver(() -> admission.historyPages.release(claim));
       var call = new Call(asked, read, claim, System.nanoTime(), exchange, false);
       if (asked.sinceMillis.isEmpty()) ask(call, standing);
-      else search(call, head, asked.sinceMillis.getAsLong(), found -> ask(call.from(found)));
+      else
+        search(
+            call,
+            head,
+            asked.sinceMillis.getAsLong(),
+            found -> askFrom(call.from(found, head), head, standing));
     }
+  }
+
+  private void askFrom(Call found, Cursor head, Standing standing) {
+    if (found.read.after().equals(head)) answer(found, standing, List.of(), head);
+    else ask(found);
+  }
+
+  /** The request brought no cursor, so it is not the client's that was lost. */
+  private void searchAgain(Call call) throws Refusal {
+    if (call.asked.tries == MAX_TRIES) throw unreadable();
+    admission.historyPages.release(call.claim);
+    fetch(call.asked.again(), call.exchange);
   }
 
   /** A copy that has missed the order to delete it is fed no more, and a value shows no lag. */
@@ -225,6 +255,7 @@ record Histories(
             answerValue(call, standing, page);
         case Page.Events(List<TopicEvent> events, Cursor head) ->
             answer(call, standing, events, head);
+        case Page _ when call.asked.sinceMillis.isPresent() -> searchAgain(call);
         case Page.Expired(Cursor head) ->
             answerGone(
                 call, head, ErrorCode.EXPIRED, "events after this cursor have expired; reload");

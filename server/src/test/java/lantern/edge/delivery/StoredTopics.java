@@ -43,6 +43,12 @@ public final class StoredTopics implements Topics {
   /** As when no keeper of its lane is reached. */
   public volatile Topic unserved;
 
+  /** Is told of each read before it is made. */
+  public volatile Consumer<Read> beforeRead = _ -> {};
+
+  /** What new events are dated. */
+  public volatile long timeMillis = TopicEvent.NO_TIME;
+
   long backlogBytes;
   boolean isTapBusy;
   private final List<Read> reads = new ArrayList<>();
@@ -80,7 +86,7 @@ public final class StoredTopics implements Topics {
   }
 
   /** A reset that the heads have, and that is still on its way to the taps. */
-  synchronized void storeUnannouncedReset(Topic topic) {
+  public synchronized void storeUnannouncedReset(Topic topic) {
     resets.put(topic, store(topic, new byte[0]).seq());
   }
 
@@ -158,6 +164,7 @@ public final class StoredTopics implements Topics {
   @Override
   public synchronized void read(Read read, Consumer<Page> answer) {
     reads.add(read);
+    beforeRead.accept(read);
     Page page = page(read);
     if (holdingReads) heldReads.add(() -> answer.accept(page));
     else answer.accept(page);
@@ -220,7 +227,7 @@ public final class StoredTopics implements Topics {
   }
 
   private TopicEvent store(Topic topic, byte[] data) {
-    var event = new TopicEvent(topic, eventsOf(topic).size() + 1, data);
+    var event = new TopicEvent(topic, eventsOf(topic).size() + 1, data, timeMillis);
     eventsOf(topic).add(event);
     return event;
   }
