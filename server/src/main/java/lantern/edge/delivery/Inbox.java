@@ -5,8 +5,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongConsumer;
 
 /**
- * The one door through which other threads reach a {@link Delivery}. It is emptied before every few
- * turns, at far less cost than filling it, so it holds only what arrives during those turns.
+ * The one door through which other threads reach a {@link Delivery}. Its owner may be away for
+ * long, so whoever adds a step first counts the memory that it holds.
  */
 final class Inbox {
   private final Queue<LongConsumer> steps = new ConcurrentLinkedQueue<>();

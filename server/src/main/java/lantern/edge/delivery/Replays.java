@@ -49,7 +49,18 @@ final class Replays {
   }
 
   void read(Subscription subscription, Topics.Read read) {
-    topics.read(read, page -> inbox.add(_ -> subscription.receive(page)));
+    topics.read(read, page -> handOver(page, subscription));
+  }
+
+  /** On the source's thread, which must see the page counted however long this one is away. */
+  private void handOver(Topics.Page page, Subscription subscription) {
+    long bytes = page.heapBytes();
+    topics.backlog(bytes);
+    inbox.add(
+        _ -> {
+          subscription.receive(page);
+          topics.backlog(-bytes);
+        });
   }
 
   /** Whether another page may be kept. If not, it had better be read again later. */

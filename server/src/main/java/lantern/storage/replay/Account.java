@@ -94,7 +94,12 @@ final class Account {
     if (arrivals[rank] + arrivalsBefore[rank] > LONE_READS) return false;
     if (!isFirstPage || rank / PROJECT_RANKS % CONNECTION_RANKS != 0) return isReady();
     boolean isProjectQuiet = rank % PROJECT_RANKS == 0;
-    return unreleasedBytes.get() < (isProjectQuiet ? 3 : 2) * budgetBytes.getAsLong();
+    return isProjectQuiet ? mayOverdraw() : unreleasedBytes.get() < 2 * budgetBytes.getAsLong();
+  }
+
+  /** Past this no page is filled, even for a read that came alone. */
+  boolean mayOverdraw() {
+    return unreleasedBytes.get() < 3 * budgetBytes.getAsLong();
   }
 
   /**

@@ -270,7 +270,9 @@ public final class Replayer implements AutoCloseable {
       reader.tidy(workers.nanoTime());
       var read = reads.poll();
       if (read == null) return WHEN_WOKEN;
-      reader.answer(List.of(read), Mappings.Demand.SCATTERED, _ -> true);
+      reader
+          .answer(List.of(read), Mappings.Demand.SCATTERED, Account::mayOverdraw)
+          .forEach(overflow);
       return AT_ONCE;
     }
   }

@@ -97,6 +97,20 @@ class TurnsTest {
   }
 
   @Test
+  void aPageCountsWhileItWaitsForAThreadThatIsAway() {
+    var away = new Scene();
+    away.topics.publish(BOARD, new byte[100_000]);
+    away.topics.holdReads();
+    away.reader().session.subscribe(BOARD, FIRST);
+    away.settle();
+
+    away.topics.releaseReads();
+    assertTrue(away.topics.backlogBytes >= 100_000);
+    away.settle();
+    assertEquals(0, away.topics.backlogBytes);
+  }
+
+  @Test
   void aResumeDoesNotWaitForTheBudgetOfThoseWhoReplayManyTopics() {
     var small = new Scene(10_000);
     var greedy = small.reader();

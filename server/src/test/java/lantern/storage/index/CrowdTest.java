@@ -206,6 +206,19 @@ final class CrowdTest {
     assertEquals(TOPICS, answered.size());
   }
 
+  @Test
+  void readsThatCameAloneWaitTooIfTheBudgetIsSpentBeforeTheirTurn() {
+    var answered = new ArrayList<Page>();
+    for (int i = 0; i < 20; i++) rig.topics().read(read(i, 0, new Asker(i, i)), answered::add);
+    rig.topics().backlog(1 << 30);
+    threads.runAll();
+    assertEquals(0, answered.size());
+
+    rig.topics().backlog(-(1 << 30));
+    threads.runAll();
+    assertEquals(20, answered.size());
+  }
+
   private static String data(int topic, long seq) {
     return "{\"card\":%d,\"version\":%d,\"notes\":\"%s\"}"
         .formatted(topic, seq, "moved from in progress to done by someone; ".repeat(6));
