@@ -49,8 +49,14 @@ final class LaneNotes {
     return rooms.computeIfAbsent(roster, _ -> new LocalRoom(roster, this));
   }
 
+  /** An empty room counts against nobody, so it is kept only if the leader has to be told. */
   void noteChange(LocalRoom room) {
-    changed.add(room);
+    if (room.wasInANote || !room.oldestFirst.isEmpty()) {
+      changed.add(room);
+    } else {
+      changed.remove(room);
+      rooms.remove(room.roster, room);
+    }
   }
 
   /** The leader has been told that its last room is empty. */
@@ -100,7 +106,8 @@ final class LaneNotes {
       startAfresh();
     } else if (outcome == Outcome.Refused.NOT_UPGRADED && lastAnswered == 0) {
       String message = "presence needs the upgrade to 0.6.0 to be finished; see `lantern status`";
-      for (LocalRoom room : rooms.values()) refuseNewcomers(room, ErrorCode.NOT_READY, message);
+      for (LocalRoom room : List.copyOf(rooms.values()))
+        refuseNewcomers(room, ErrorCode.NOT_READY, message);
       rooms.clear();
     } else {
       forgetUnheardRooms();

@@ -15,6 +15,8 @@ final class LocalRoom {
   /** How many of them the present leader has taken. */
   int takenCount;
 
+  boolean wasInANote;
+
   private boolean lacksRoster;
 
   /** Its last roster was only a count, so no state is worth sending. */
@@ -50,6 +52,7 @@ final class LocalRoom {
             : oldestFirst.stream().map(tab -> tab.describe(nowNanos)).toList();
     var part = new MemberNote.Part(roster, oldestFirst.size(), members, lacksRoster);
     lacksRoster = hasUnsentStates = false;
+    wasInANote = true;
     return part;
   }
 

@@ -98,8 +98,9 @@ public final class Presence {
                     : new LaneNotes(
                         this, MemberNote.addressOf(lane, topology.get()), random.nextLong()));
     var tab = new Tab(owner, notes.room(roster), name, rest, giveBack, ++lastSerial, joinedNanos);
-    dismiss(ended.get(new TabName(tab)));
+    // First, so that the room does not empty in between.
     tab.room.oldestFirst.add(tab);
+    dismiss(ended.get(new TabName(tab)));
     notes.noteChange(tab.room);
     count(1);
     return tab;

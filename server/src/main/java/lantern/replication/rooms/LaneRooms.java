@@ -66,6 +66,9 @@ final class LaneRooms {
     /** Of the stored roster, or 0 if that is not known to be there. */
     long storedDigest;
 
+    /** What it has taken of the memory itself, while it has no part to pay for it. */
+    long ownBytes;
+
     OpenRoom(Topic topic, long dueNanos) {
       this.topic = topic;
       this.dueNanos = dueNanos;
@@ -123,6 +126,7 @@ final class LaneRooms {
     for (Sender sender : leastRecentFirst.values()) {
       sender.rooms.forEach((room, bytes) -> memory.giveBack(room.topic.project(), bytes));
     }
+    for (OpenRoom room : rooms.values()) setOwnBytes(room, 0);
   }
 
   private long nextLapseNanos() {
@@ -135,28 +139,51 @@ final class LaneRooms {
     return due.isEmpty() ? Math.max(nextRoundNanos, resting.element().dueNanos) : nextRoundNanos;
   }
 
-  /** Only a part that has grown is refused, so those who are in a room can always stay. */
+  /** Only a part that has grown is refused, so those who are in a room can always stay, or go. */
   private boolean tryTake(long id, Sender sender, Part part, long nowNanos) {
-    String project = part.roster().project();
     OpenRoom room = rooms.get(part.roster());
-    boolean grows = part.count() > (room == null ? 0 : room.roster.countFrom(id));
-    if (grows && !memory.admits(project)) return false;
-    if (room == null) rooms.put(part.roster(), room = new OpenRoom(part.roster(), nowNanos));
+    // A part would pay in its place.
+    if (room != null) setOwnBytes(room, 0);
+    boolean hasShare = memory.admits(part.roster().project());
+    boolean isTaken = hasShare || part.count() <= (room == null ? 0 : room.roster.countFrom(id));
+    if (room == null) {
+      // Its empty roster can go unwritten, since a newcomer is sent none until one lists it.
+      if (!hasShare) return isTaken;
+      rooms.put(part.roster(), room = new OpenRoom(part.roster(), nowNanos));
+    }
+    if (isTaken) replace(id, sender, room, part, nowNanos);
+    if (room.roster.isEmpty()) setOwnBytes(room, bytesOf(room.topic));
+    return isTaken;
+  }
+
+  private void replace(long id, Sender sender, OpenRoom room, Part part, long nowNanos) {
     long bytes = bytesOf(part);
     long before = sender.rooms.getOrDefault(room, 0L);
     if (bytes == 0) sender.rooms.remove(room);
     else sender.rooms.put(room, bytes);
-    if (bytes > before) memory.take(project, bytes - before);
-    if (bytes < before) memory.giveBack(project, before - bytes);
+    recount(room, before, bytes);
     room.roster.replace(id, part.count(), part.members(), nowNanos);
     if (part.lacksRoster()) room.storedDigest = 0;
     room.hasChanged = true;
     review(room);
-    return true;
+  }
+
+  private void setOwnBytes(OpenRoom room, long bytes) {
+    recount(room, room.ownBytes, bytes);
+    room.ownBytes = bytes;
+  }
+
+  private void recount(OpenRoom room, long before, long bytes) {
+    if (bytes > before) memory.take(room.topic.project(), bytes - before);
+    if (bytes < before) memory.giveBack(room.topic.project(), before - bytes);
+  }
+
+  private static long bytesOf(Topic roster) {
+    return PART_BYTES + roster.name().length();
   }
 
   private static long bytesOf(Part part) {
-    long bytes = part.count() == 0 ? 0 : PART_BYTES + part.roster().name().length();
+    long bytes = part.count() == 0 ? 0 : bytesOf(part.roster());
     for (var member : part.members()) {
       bytes += MEMBER_BYTES + 2L * (member.name().length() + member.rest().length());
     }
@@ -172,8 +199,12 @@ final class LaneRooms {
   private void review(OpenRoom room) {
     if (room.isInLine) return;
     room.isInLine = room.hasChanged;
-    if (room.hasChanged) resting.add(room);
-    else if (room.roster.isEmpty()) rooms.remove(room.topic);
+    if (room.hasChanged) {
+      resting.add(room);
+    } else if (room.roster.isEmpty()) {
+      rooms.remove(room.topic);
+      setOwnBytes(room, 0);
+    }
   }
 
   private void write(long nowNanos) {

@@ -1,0 +1,67 @@
+package lantern.replication.rooms;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Collections;
+import java.util.List;
+import lantern.base.admission.Outcome;
+import lantern.base.fairness.Shares;
+import lantern.base.presence.MemberNote;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rooms that have emptied, and wait for their last rosters to be written. */
+final class LaneRoomsTest {
+  private static final int MEMORY_BYTES = 100_000;
+  private static final Outcome ONE_TAKEN = new Outcome.Stored(new Cursor(Epoch.NONE, 1), false);
+
+  private final Shares<String> memory = new Shares<>(MEMORY_BYTES);
+  private int notes;
+  private int written;
+
+  private final LaneRooms rooms =
+      new LaneRooms(
+          memory,
+          (drafts, _, answer) -> {
+            written += drafts.size();
+            answer.accept(Collections.nCopies(drafts.size(), ONE_TAKEN));
+          },
+          4 << 20,
+          0);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyStayWithinTheirProjectsShareAndNoLeaveIsRefused(boolean isJoinHeard) {
+    for (int i = 0; i < 5000; i++) {
+      if (isJoinHeard) tell("acme/" + i, 1);
+      assertEquals(ONE_TAKEN, tell("acme/" + i, 0));
+    }
+    assertEquals(ONE_TAKEN, tell("other/room", 1));
+
+    for (int second = 0; second < 30; second++) rooms.turn(SECONDS.toNanos(second));
+    assertTrue(written > 100 && written < MEMORY_BYTES / 500, written + " rooms were held");
+    assertEquals(0, memory.heldBy("lisbon/acme"));
+  }
+
+  @Test
+  void aFormerLeaderHoldsNothing() {
+    tell("acme/left", 1);
+    tell("acme/left", 0);
+    tell("acme/used", 1);
+    rooms.close();
+    assertEquals(0, memory.used());
+  }
+
+  private Outcome tell(String room, int count) {
+    var part =
+        new MemberNote.Part(Topic.parse("lisbon/" + room).orElseThrow(), count, List.of(), false);
+    notes++;
+    return rooms.take(new MemberNote(1, notes, notes - 1, List.of(part)), 0);
+  }
+}
