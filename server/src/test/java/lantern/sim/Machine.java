@@ -101,6 +101,12 @@ public final class Machine extends Host {
     return this;
   }
 
+  /** Its process takes up the replicas that its config file now lists, with no restart. */
+  public void relist() {
+    var running = process;
+    running.input(() -> running.topology.become(file(), running.nowNanos()));
+  }
+
   public boolean isUp() {
     return process != null;
   }

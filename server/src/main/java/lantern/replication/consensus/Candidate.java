@@ -178,10 +178,7 @@ final class Candidate implements Role {
 
   private void recover(long nowNanos) {
     var epoch = recoveredEpoch();
-    var before =
-        last.position() > 0
-            ? group.configuration()
-            : Configuration.seed(group.configuration().ids(), group.host.formation.rootOfNewLane());
+    var before = last.position() > 0 ? group.configuration() : group.host.formation.seedOfNewLane();
     var configuration = recovered(before).branching(last, group.term(), epoch);
     Leader.recover(group, configuration, epoch, nowNanos);
   }

@@ -81,13 +81,22 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     groups.forEach(host.formation::add);
-    topology.follow(() -> groups.forEach(group -> group.rivals.retell()));
+    topology.follow(this::relist, nowNanos);
     this.mandates = new Electorates(topology, groups, witnesses.lanes());
     this.notary = new Notary(home, groups, seals);
     this.startedAtNanos = nowNanos;
     this.tickAtNanos = nowNanos;
     this.vouchedUntilNanos = nowNanos;
     this.leavingUntilNanos = nowNanos;
+  }
+
+  private void relist(long nowNanos) {
+    voters = List.of();
+    host.formation.relist();
+    for (var group : groups) {
+      group.reseed(nowNanos);
+      group.rivals.retell();
+    }
   }
 
   @Override

@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Decides when an empty lane may start a history. Empty folders look the same in a new region, in
  * one that has lost every disk, and on a machine with the wrong config file, so only an operator
  * can start the first lane. Its leader draws the {@linkplain Lineage#root root}. Every other lane
- * starts beside one that works, and takes that root, so no region is made of two formations.
+ * starts beside one that works, and takes its root and its voters, so no region is made of two
+ * formations.
  */
 final class Formation {
   private static final System.Logger LOG = System.getLogger(Formation.class.getName());
   private static final String COMMAND = "`lantern form --config FILE`";
 
-  private record Order(boolean acceptsLoss, long untilNanos) {}
+  private record Order(List<ReplicaId> replicas, boolean acceptsLoss, long untilNanos) {}
 
   private final GroupContext host;
   private final List<Group> groups = new ArrayList<>();
@@ -54,20 +55,34 @@ final class Formation {
    */
   Optional<String> order(List<ReplicaId> replicas, boolean acceptsLoss, long untilNanos) {
     var home = first().lane.id().home();
-    var listed = host.topology.replicas(home);
-    if (!Set.copyOf(replicas).equals(Set.copyOf(listed))) {
+    if (!areTheListed(replicas)) {
       return Optional.of(
           "%s was started with another config file, which lists %s in %s"
-              .formatted(host.self, listed, home));
+              .formatted(host.self, listed(), home));
     }
     if (!host.goneOnWithout.isEmpty()) {
       return first().rivals.trouble().map(why -> host.self + ": " + why);
     }
-    order = new Order(acceptsLoss, untilNanos);
+    order = new Order(replicas, acceptsLoss, untilNanos);
     if (acceptsLoss || !areAllEmpty() || !isHeldElsewhere()) return Optional.empty();
     return Optional.of(
         "%s has formed before, and another region still holds its events. Start its replicas on their own folders. If those are lost, add --accept-loss: its topics then start again, and every viewer reloads"
             .formatted(home));
+  }
+
+  /** An order is for the replicas that it names, so it lapses when the config file lists others. */
+  void relist() {
+    if (order == null || areTheListed(order.replicas)) return;
+    order = null;
+    isOrderCleared = false;
+  }
+
+  private boolean areTheListed(List<ReplicaId> replicas) {
+    return Set.copyOf(replicas).equals(Set.copyOf(listed()));
+  }
+
+  private List<ReplicaId> listed() {
+    return host.topology.replicas(first().lane.id().home());
   }
 
   void tick(long nowNanos) {
@@ -90,9 +105,11 @@ final class Formation {
     return group.equals(first()) && (needsNoOrder || isOrderCleared) && !isAnyLogInReach();
   }
 
-  /** What a new lane's lineage starts with. */
-  Lineage rootOfNewLane() {
-    return working().map(Formation::rootOf).orElseGet(() -> Lineage.rootedAt(host.drawName()));
+  /** The voters and the root that a new lane starts with. */
+  Configuration seedOfNewLane() {
+    return working()
+        .map(it -> Configuration.seed(Configuration.committedIn(it.lane).ids(), rootOf(it)))
+        .orElseGet(() -> Configuration.seed(listed(), Lineage.rootedAt(host.drawName())));
   }
 
   /** Those of the lanes that have entries here. */

@@ -255,7 +255,19 @@ final class Group {
         last.position() == 0 ? Entry.NONE : log.configurationAt(last.position()).orElseThrow();
     if (entry.chain() == configurationEntry.chain()) return;
     configurationEntry = entry;
-    configuration = entry.position() == 0 ? seed() : Configuration.decode(entry);
+    adopt(entry.position() == 0 ? seed() : Configuration.decode(entry));
+  }
+
+  /** An empty log has the voters that the config file lists now, and no earlier file's. */
+  void reseed(long nowNanos) {
+    refresh(nowNanos);
+    if (last.position() > 0 || seed().equals(configuration)) return;
+    adopt(seed());
+    stepDown(nowNanos);
+  }
+
+  private void adopt(Configuration next) {
+    configuration = next;
     host.levels.enter(configuration.level().inForce());
     voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
   }
