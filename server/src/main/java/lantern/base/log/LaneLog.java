@@ -95,7 +95,7 @@ public interface LaneLog {
   OptionalLong damagedPosition();
 
   /**
-   * Where the files go on, if this is a home's only copy, other regions keep the lane, and no file
+   * Where the files go on, if this is the lane's only voter, other replicas are listed, and no file
    * holds the first damaged position. Otherwise 0.
    */
   default long afterGap() {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.Lane;
+import lantern.base.peer.VoterSeats;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.seal.SealKey;
@@ -62,26 +63,17 @@ record Configuration(
         voters, List.of(), root, List.of(), 0, LoggedLevel.OF_EMPTY_LOG, SealKey.NONE);
   }
 
-  /** The voters run to the end, or to an empty name that the rest follows. */
+  /** Earlier releases wrote fewer of the parts that follow the voters. */
   static Configuration decode(Entry entry) {
     var in = new WireReader(entry.body());
-    var voters = new TreeMap<ReplicaId, Voter>();
-    while (in.hasMore()) {
-      String name = in.text();
-      if (name.isEmpty()) {
-        var absences = in.packed(() -> Absence.read(in));
-        var lineage = in.hasMore() ? Lineage.read(in) : Lineage.NONE;
-        List<ReplicaId> removed =
-            in.hasMore() ? in.packed(() -> new ReplicaId(in.text())) : List.of();
-        long changes = in.hasMore() ? in.count() : 0;
-        var level = in.hasMore() ? LoggedLevel.read(in) : LoggedLevel.BASE;
-        var sealKey = in.hasMore() ? SealKey.read(in) : SealKey.NONE;
-        return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
-      }
-      voters.put(new ReplicaId(name), new Voter(in.int64(), in.int64(), in.flag()));
-    }
-    return new Configuration(
-        voters, List.of(), Lineage.NONE, List.of(), 0, LoggedLevel.BASE, SealKey.NONE);
+    var voters = VoterSeats.read(in, Voter::new);
+    List<Absence> absences = in.hasMore() ? in.packed(() -> Absence.read(in)) : List.of();
+    var lineage = in.hasMore() ? Lineage.read(in) : Lineage.NONE;
+    List<ReplicaId> removed = in.hasMore() ? in.packed(() -> new ReplicaId(in.text())) : List.of();
+    long changes = in.hasMore() ? in.count() : 0;
+    var level = in.hasMore() ? LoggedLevel.read(in) : LoggedLevel.BASE;
+    var sealKey = in.hasMore() ? SealKey.read(in) : SealKey.NONE;
+    return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */

@@ -74,6 +74,7 @@ public final class Disk implements AutoCloseable {
   private final boolean wasCopy;
   private final Column column;
   private final FloorFile floor;
+  private final OtherCopies otherCopies;
   private final Store store;
   private final long openedNanos;
   private long checkpointNanos;
@@ -107,9 +108,7 @@ public final class Disk implements AutoCloseable {
     var loader = worker("disk-loader", Duration.ofMinutes(1));
     workers = List.of(wal, writer, home, remote, eraser, loader);
     floor = new FloorFile(volume, identity, format, eraser::wake);
-    // A copy starts a new epoch, in which the other regions fetch the lane from here.
-    boolean mendsLostStart =
-        topology.neighbours(self).isEmpty() && topology.regions().size() > 1 && !origin.isCopy();
+    otherCopies = new OtherCopies(self, topology, wasCopy);
     store =
         new Store(
             volume,
@@ -123,7 +122,7 @@ public final class Disk implements AutoCloseable {
             topology.regionOf(self),
             topology.lanes(),
             origin.isCopy(),
-            mendsLostStart);
+            otherCopies::mendsLostFiles);
     if (origin.isCopy()) store.suspectAsCopy(() -> origin.renewIfDue(host.workers.nanoTime()));
     renewOrigin();
     wal.start(() -> store.syncWal() ? WHEN_WOKEN : AFTER_A_PAUSE);
@@ -179,6 +178,7 @@ public final class Disk implements AutoCloseable {
   public void add(ReplicaId self, Topology next) throws IOException {
     floor.storeLanes(next);
     store.add(next.regionOf(self), next.lanes(), wasCopy);
+    otherCopies.list(next);
   }
 
   /** A folder beside the logs, for files that can be rebuilt from them. */
@@ -206,7 +206,7 @@ public final class Disk implements AutoCloseable {
   }
 
   public LaneReader reader(LaneId lane) {
-    return new Reader(store, store.lane(lane));
+    return new Reader(store, store.lane(lane), otherCopies);
   }
 
   public Room room() {
@@ -324,7 +324,12 @@ public final class Disk implements AutoCloseable {
     while (!held.isEmpty()) held.pop().close();
   }
 
-  private record Reader(Store store, DiskLog lane) implements LaneReader {
+  private record Reader(Store store, DiskLog lane, OtherCopies otherCopies) implements LaneReader {
+    @Override
+    public boolean isOnlyVoter() {
+      return lane.configurationAt(Long.MAX_VALUE).filter(otherCopies::isOnlyVoter).isPresent();
+    }
+
     @Override
     public long firstPosition() {
       return lane.firstPosition();

@@ -224,7 +224,7 @@ final class DiskLog implements LaneLog {
 
   @Override
   public synchronized long afterGap() {
-    return onDisk.afterGap();
+    return configurationAt(Long.MAX_VALUE).map(onDisk::afterGap).orElse(0L);
   }
 
   @Override

@@ -15,6 +15,11 @@ public interface LaneReader extends EntryParts {
 
   long committedThrough();
 
+  /** Whether this replica alone votes in the lane, so that no other is sure to hold it. */
+  default boolean isOnlyVoter() {
+    return false;
+  }
+
   /** See {@link LaneLog#hasRoom}. */
   default boolean hasRoom() {
     return true;

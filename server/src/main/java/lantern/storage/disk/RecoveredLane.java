@@ -118,7 +118,10 @@ record RecoveredLane(
     }
     long written = segments.isEmpty() ? durable : Math.max(durable, scan.lastPosition());
     long oldest = segments.isEmpty() ? durable + 1 : segments.getFirst().firstPosition();
-    long first = Math.max(context.mendsLostStart() ? 0 : oldest, logged.firstPosition());
+    boolean mends =
+        logged.firstPosition() < oldest
+            && logged.newestConfiguration().filter(context.mendsLostFiles()).isPresent();
+    long first = Math.max(mends ? 0 : oldest, logged.firstPosition());
     if (first < oldest) segments = withEmptyStart(context, segments, logged);
     var onDisk = new Segments(context, logged.generation(), segments, written, durable);
     onDisk.holdFrom(first);

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lantern.base.log.Entry;
@@ -30,8 +31,7 @@ final class Segments {
   /**
    * What all the generations of a lane share.
    *
-   * @param mendsLostStart it has no neighbour to copy the lane from anew, but another region may
-   *     have its oldest entries
+   * @param mendsLostFiles see {@link OtherCopies#mendsLostFiles}
    */
   record Context(
       Volume volume,
@@ -39,7 +39,7 @@ final class Segments {
       DiskLimits limits,
       String lane,
       boolean isHome,
-      boolean mendsLostStart) {}
+      Predicate<Entry> mendsLostFiles) {}
 
   private static final int MAX_OPEN_UNSEALED = 4;
 
@@ -118,9 +118,10 @@ final class Segments {
   }
 
   /** See {@link LaneLog#afterGap}. */
-  long afterGap() {
-    long position = context.mendsLostStart ? damagedPosition().orElse(0) : 0;
+  long afterGap(Entry configuration) {
+    long position = damagedPosition().orElse(0);
     if (position == 0 || isUnread(position)) return 0;
+    if (!context.mendsLostFiles.test(configuration)) return 0;
     for (Segment segment : segments) {
       if (segment.firstPosition() > position) return segment.firstPosition();
       if (segment.lastPosition() >= position) break;

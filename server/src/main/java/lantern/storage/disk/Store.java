@@ -12,10 +12,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.CopyOnWriteMap;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
+import lantern.base.log.Entry;
 import lantern.base.log.Room;
 
 /**
@@ -46,6 +48,7 @@ final class Store {
   private final DiskHealth health;
   private final DiskLimits limits;
   private final Wakes wakes;
+  private final Predicate<Entry> mendsLostFiles;
   private final WriteAheadLog wal;
   private final Loader loader;
   private final FreeSpace space;
@@ -75,7 +78,7 @@ final class Store {
   /**
    * @param ids with the home's lanes in the order of their numbers
    * @param isCopy see {@link Origin#isCopy}
-   * @param mendsLostStart for the home's lanes; see {@link Segments.Context}
+   * @param mendsLostFiles see {@link OtherCopies#mendsLostFiles}
    */
   Store(
       Volume volume,
@@ -88,8 +91,9 @@ final class Store {
       Region home,
       List<LaneId> ids,
       boolean isCopy,
-      boolean mendsLostStart)
+      Predicate<Entry> mendsLostFiles)
       throws IOException {
+    this.mendsLostFiles = mendsLostFiles;
     this.volume = volume;
     this.marker = marker;
     this.rollbackGuard = rollbackGuard;
@@ -108,7 +112,7 @@ final class Store {
     health.attempt("measure the free space", space::check);
     health.attempt("write the write-ahead log", wal::settle);
     unlisted.addAll(SegmentScan.list(volume));
-    recover(home, ids, wal.takeFound(), isCopy, mendsLostStart);
+    recover(home, ids, wal.takeFound(), isCopy);
     if (marker.noticesRevert()) suspect(REVERTED);
     else if (wal.hasGoneBack() || isShortOfRollbackGuard()) {
       suspect("its write-ahead log lacks what was last synced");
@@ -291,22 +295,17 @@ final class Store {
     if (eraser.holdsAny(retired.stream().filter(it -> names.contains(it.lane())).toList())) {
       throw new IOException("the former logs of a region that it adds are still being deleted");
     }
-    recover(home, added, Map.of(), isCopy, false);
+    recover(home, added, Map.of(), isCopy);
   }
 
   private void recover(
-      Region home,
-      List<LaneId> ids,
-      Map<Integer, WalRecord> logged,
-      boolean isCopy,
-      boolean mendsLostStart)
+      Region home, List<LaneId> ids, Map<Integer, WalRecord> logged, boolean isCopy)
       throws IOException {
     Map<String, List<SegmentName>> files = unlisted.stream().collect(groupingBy(SegmentName::lane));
     for (LaneId id : ids) {
       boolean isHome = id.home().equals(home);
       var context =
-          new Segments.Context(
-              volume, health, limits, SegmentName.of(id), isHome, isHome && mendsLostStart);
+          new Segments.Context(volume, health, limits, SegmentName.of(id), isHome, mendsLostFiles);
       RecoveredLane found =
           RecoveredLane.of(
               context,

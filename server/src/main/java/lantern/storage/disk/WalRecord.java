@@ -1,7 +1,10 @@
 package lantern.storage.disk;
 
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import lantern.base.log.Entry;
 import lantern.base.log.HardState;
 
@@ -51,6 +54,12 @@ record WalRecord(
 
   long lastPosition() {
     return fromPosition + entries.size() - 1;
+  }
+
+  Optional<Entry> newestConfiguration() {
+    return Stream.concat(configurations.stream(), entries.stream())
+        .filter(entry -> entry.kind() == Entry.Kind.CONFIGURATION)
+        .max(Comparator.comparingLong(Entry::position));
   }
 
   /** This change and the next as one. It takes over this one's list of entries. */

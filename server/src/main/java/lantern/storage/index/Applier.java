@@ -133,13 +133,13 @@ final class Applier implements AutoCloseable {
 
   /**
    * If the log's start is lost, readers here and the replicas that copy this one would be told that
-   * it had expired. With no other copy in the home that is still better than losing the rest, and
-   * the epoch with it.
+   * it had expired. With no other voter that is still better than losing the rest, and the epoch
+   * with it.
    */
   private void checkStart(History target, Entry newest) {
     checksStartOnceWhole = null;
     if (unreadableThrough <= target.expiredThrough(newest)) return;
-    if (!laneFiles.isOnlyCopy()) {
+    if (!laneFiles.log().isOnlyVoter()) {
       target.condemn(History.Flaw.LOST_START);
       return;
     }

@@ -123,8 +123,7 @@ public final class Indexes implements AutoCloseable {
                     lane.home().equals(ownRegion)
                         || column.keeps(topology.columnIndex(ownRegion, lane)))
             .count();
-    return new LaneFiles.Sizing(
-        topology.replicas(ownRegion).size() == 1, retention, limits.runsBytes() / keptLanes);
+    return new LaneFiles.Sizing(retention, limits.runsBytes() / keptLanes);
   }
 
   /** Restores the lanes that it lacks, whose logs must be open. It waits for the disk. */

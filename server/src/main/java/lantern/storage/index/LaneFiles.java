@@ -18,16 +18,8 @@ record LaneFiles(
     boolean isHome,
     Supplier<Sizing> sizing,
     LongSupplier nanoTime) {
-  /**
-   * What follows from the config file.
-   *
-   * @param isAlone the replica has no neighbour
-   */
-  record Sizing(boolean isAlone, Duration retention, long runsBytes) {}
-
-  boolean isOnlyCopy() {
-    return isHome && sizing.get().isAlone;
-  }
+  /** What follows from the config file. */
+  record Sizing(Duration retention, long runsBytes) {}
 
   Duration retention() {
     return sizing.get().retention;

@@ -100,7 +100,7 @@ class LostStartTest {
     var last = writeOnceSettled();
     far.kill();
     var volume = home.kill().disk.volume;
-    String oldest = segments().getFirst();
+    String oldest = segmentsOn(home).getFirst();
     volume.replace(oldest, new byte[volume.bytesOf(oldest).length]);
 
     home.start();
@@ -153,12 +153,13 @@ class LostStartTest {
 
   private void lose(UnaryOperator<List<String>> ofSegments) {
     var volume = home.kill().disk.volume;
-    ofSegments.apply(segments()).forEach(volume::unlink);
+    ofSegments.apply(segmentsOn(home)).forEach(volume::unlink);
     home.wasHarmed = true;
   }
 
-  private List<String> segments() {
-    return home.disk.volume.paths().stream()
+  /** Those of the first lane, oldest first. */
+  static List<String> segmentsOn(Machine machine) {
+    return machine.disk.volume.paths().stream()
         .filter(file -> file.startsWith("lanes/lisbon.0.") && file.endsWith(".log"))
         .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
         .toList();

@@ -91,6 +91,6 @@ final class DiskThreadsTest {
   }
 
   private static Segments.Context context(Volume volume) {
-    return new Segments.Context(volume, new DiskHealth(), SMALL, "a", true, false);
+    return new Segments.Context(volume, new DiskHealth(), SMALL, "a", true, _ -> false);
   }
 }

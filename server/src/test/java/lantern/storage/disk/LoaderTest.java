@@ -30,7 +30,8 @@ class LoaderTest {
 
   private static Segments withOneEntry() throws IOException {
     var volume = new FaultyVolume(new SplittableRandom(1));
-    var context = new Segments.Context(volume, new DiskHealth(), StoreRig.LIMITS, "a", true, false);
+    var context =
+        new Segments.Context(volume, new DiskHealth(), StoreRig.LIMITS, "a", true, _ -> false);
     var segments = new Segments(context, 1, List.of(), 0, 0);
     segments.append(List.of(Entries.after(Entry.NONE, 100)), List.of());
     return segments;

@@ -50,7 +50,7 @@ final class StoreRig {
               HOME,
               LANES,
               isCopy,
-              false);
+              _ -> false);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -10,9 +10,9 @@ import lantern.base.log.Lane;
 import lantern.replication.relay.state.RelayContext;
 
 /**
- * Decides when a home of one stops looking for the entries of files that it has lost: once every
- * replica of the other regions has said that it lacks them, or has been silent for {@code
- * max_hold}.
+ * Decides when a lane's only voter stops looking for the entries of files that it has lost: once
+ * every other replica that may keep the lane has said that it lacks them, or has been silent for
+ * {@code max_hold}.
  */
 final class GapSearch {
   private static final System.Logger LOG = System.getLogger(GapSearch.class.getName());
@@ -60,7 +60,7 @@ final class GapSearch {
     if (position == 0 || !isBetweenDonors) return;
     var awaited = awaited();
     boolean isOver = nowNanos - sinceNanos > context.home().maxHold().toNanos();
-    if (awaited.isEmpty() || (isOver && called.containsAll(awaited))) {
+    if (awaited.isEmpty() || (isOver && awaited.stream().allMatch(this::hadItsChance))) {
       lane.giveUpGapBefore(offeredFrom);
     } else if (!hasWarned && nowNanos - sinceNanos > WARN_NANOS) {
       hasWarned = true;
@@ -71,6 +71,11 @@ final class GapSearch {
           lane.id(),
           awaited);
     }
+  }
+
+  /** A neighbour is called only while it is heard. */
+  private boolean hadItsChance(ReplicaId id) {
+    return called.contains(id) || context.neighbourhood().silent().contains(id);
   }
 
   private void startOver(long missing, long nowNanos) {
@@ -85,9 +90,8 @@ final class GapSearch {
   private List<ReplicaId> awaited() {
     var topology = context.topology();
     return topology.regionsKeeping(lane.id().home()).stream()
-        .filter(region -> !region.equals(context.region()))
         .flatMap(region -> topology.replicas(region).stream())
-        .filter(id -> !lacking.contains(id))
+        .filter(id -> !id.equals(context.self()) && !lacking.contains(id))
         .toList();
   }
 }
