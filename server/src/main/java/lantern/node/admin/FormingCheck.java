@@ -2,6 +2,8 @@ package lantern.node.admin;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.node.admin.ClusterView.RegionView;
 
@@ -12,7 +14,7 @@ import lantern.node.admin.ClusterView.RegionView;
 public sealed interface FormingCheck {
   record Formed() implements FormingCheck {}
 
-  /** Most replicas of every other region answer, and none holds a lane of this home. */
+  /** Most replicas of every other region and column answer, and none holds a lane of this home. */
   record New() implements FormingCheck {}
 
   /** All its replicas are empty, and another region holds its lanes. */
@@ -28,9 +30,7 @@ public sealed interface FormingCheck {
     if (holderAmong(own, name).isPresent()) return new Formed();
     var holder = holderAmong(others, name);
     var awaited =
-        holder.isPresent()
-            ? own
-            : others.stream().filter(it -> 2 * it.states().size() <= it.replicas().size()).toList();
+        holder.isPresent() ? own : others.stream().filter(it -> !haveEnoughAnswered(it)).toList();
     return awaited.stream()
         .flatMap(region -> region.replicas().stream())
         .filter(answer -> answer.state() == null)
@@ -38,6 +38,17 @@ public sealed interface FormingCheck {
         .<FormingCheck>map(Unknown::new)
         .or(() -> holder.map(Lost::new))
         .orElseGet(New::new);
+  }
+
+  /** One column may keep all of a home's lanes, so each must give over half of its even share. */
+  private static boolean haveEnoughAnswered(RegionView region) {
+    int replicas = region.replicas().size();
+    var columns = region.states().stream().flatMap(it -> Stream.ofNullable(it.column())).toList();
+    int count = columns.stream().mapToInt(ReplicaState.Column::count).max().orElse(0);
+    return 2 * region.states().size() > replicas
+        && IntStream.range(0, count)
+            .mapToLong(number -> columns.stream().filter(it -> it.number() == number).count())
+            .allMatch(answers -> 2 * answers * count > replicas);
   }
 
   private static Optional<String> holderAmong(List<RegionView> regions, String home) {

@@ -16,6 +16,7 @@ import lantern.replication.history.Mandates;
 /**
  * Holds a home replica's word against the voters that this replica's copy of the lane gives that
  * home. The config file alone would not do, since a growing home has fewer voters than are listed.
+ * A replica that keeps no lane of the home goes by {@link ReportedVoters}.
  */
 final class Electorates implements Mandates {
   private static final System.Logger LOG = System.getLogger(Electorates.class.getName());
@@ -26,6 +27,7 @@ final class Electorates implements Mandates {
   private final Topology topology;
   private final List<Group> groups;
   private final Map<LaneId, Lane> lanes = new HashMap<>();
+  private final ReportedVoters reported;
   private final Set<ReplicaId> warnedOf = new HashSet<>();
 
   /**
@@ -34,6 +36,7 @@ final class Electorates implements Mandates {
   Electorates(Topology topology, List<Group> groups, List<Lane> lanes) {
     this.topology = topology;
     this.groups = groups;
+    this.reported = new ReportedVoters(topology);
     topology.follow(() -> lanes.forEach(lane -> this.lanes.put(lane.id(), lane)));
   }
 
@@ -51,8 +54,7 @@ final class Electorates implements Mandates {
   @Override
   public boolean accepts(ReplicaId speaker, int lane, Mandate mandate) {
     var home = topology.regionOf(speaker);
-    var copy = lanes.get(topology.lanes(home).get(lane));
-    if (copy == null || !copy.isKept() || isBacked(mandate, copy)) return true;
+    if (isBacked(mandate, topology.lanes(home).get(lane))) return true;
     if (warnedOf.add(speaker)) {
       LOG.log(
           System.Logger.Level.WARNING,
@@ -64,6 +66,22 @@ final class Electorates implements Mandates {
           mandate.voters());
     }
     return false;
+  }
+
+  @Override
+  public void hear(ReplicaId speaker, int lane, Mandate earlier, Mandate latest) {
+    reported.hear(topology.lanes(topology.regionOf(speaker)).get(lane), earlier, latest);
+  }
+
+  /** A speaker must pass in every lane, so one lane that is kept here judges for the others. */
+  private boolean isBacked(Mandate mandate, LaneId lane) {
+    if (lanes.get(lane) instanceof Lane copy && copy.isKept()) return isBacked(mandate, copy);
+    return topology.lanes(lane.home()).stream().anyMatch(this::isKept)
+        || reported.backs(lane, mandate);
+  }
+
+  private boolean isKept(LaneId lane) {
+    return lanes.get(lane) instanceof Lane copy && copy.isKept();
   }
 
   private boolean isBacked(Mandate mandate, Lane copy) {

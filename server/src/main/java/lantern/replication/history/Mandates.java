@@ -9,4 +9,11 @@ public interface Mandates {
 
   /** Whether a replica of another region may be believed about that lane of its home. */
   boolean accepts(ReplicaId speaker, int lane, Mandate mandate);
+
+  /**
+   * Learns from a replica of another region that has just seen its home commit.
+   *
+   * @param earlier what the same process showed when it last said so, or else the latest again
+   */
+  void hear(ReplicaId speaker, int lane, Mandate earlier, Mandate latest);
 }

@@ -42,6 +42,9 @@ final class Partners {
     /** None until it has shown them. */
     List<Mandate> mandates = List.of();
 
+    /** Those that it had shown when it last said that its home commits. */
+    List<Mandate> workingMandates = List.of();
+
     long inTouchAtNanos;
     long dialledAtNanos;
 
@@ -117,6 +120,7 @@ final class Partners {
   void receive(Link link, Status status) {
     for (var partner : partners) {
       if (partner.tunnel != null && partner.tunnel.link.equals(link)) {
+        if (status == Status.IN_TOUCH || status == Status.SICK) learnFrom(partner, link.peer());
         partner.status = isBelieved(link.peer(), partner.mandates) ? status : Status.OUT_OF_TOUCH;
       }
     }
@@ -131,6 +135,15 @@ final class Partners {
     for (var partner : partners) {
       if (partner.tunnel != null && partner.tunnel.link.equals(link)) partner.mandates = shown;
     }
+  }
+
+  private void learnFrom(Partner partner, ReplicaId peer) {
+    var latest = partner.mandates;
+    var earlier = partner.workingMandates.isEmpty() ? latest : partner.workingMandates;
+    for (int lane = 0; lane < latest.size(); lane++) {
+      mandates.hear(peer, lane, earlier.get(lane), latest.get(lane));
+    }
+    partner.workingMandates = latest;
   }
 
   private boolean isBelieved(ReplicaId peer, List<Mandate> shown) {
@@ -238,6 +251,7 @@ final class Partners {
     partner.tunnel = tunnels.dial(paths.routesTo(peer, nowNanos).getFirst(), nowNanos);
     partner.status = Status.OUT_OF_TOUCH;
     partner.mandates = List.of();
+    partner.workingMandates = List.of();
     partner.dialledAtNanos = nowNanos;
     partner.inTouchAtNanos = nowNanos;
     paths.watch(peer, nowNanos);

@@ -30,6 +30,14 @@ class FormingCheckTest {
   }
 
   @Test
+  void butNotWhileAllThatAnswerAreOfOneColumn() {
+    lisbon.disk = sydney.disk = holding(List.of("sydney"));
+    sydney.column = new ReplicaState.Column(1, 2, true, 0, List.of(0, 2));
+
+    assertInstanceOf(FormingCheck.Unknown.class, check(0, 1));
+  }
+
+  @Test
   void oneThatAnotherHoldsIsLostOnlyOnceAllItsReplicasAnswerEmpty() {
     lisbon.disk = holding(List.of());
     sydney.disk = holding(List.of("lisbon"));

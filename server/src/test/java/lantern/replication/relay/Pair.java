@@ -204,6 +204,9 @@ public final class Pair {
     }
 
     @Override
+    public void hear(ReplicaId speaker, int lane, Mandate earlier, Mandate latest) {}
+
+    @Override
     public boolean accepts(ReplicaId speaker, int lane, Mandate mandate) {
       return true;
     }

@@ -1,0 +1,17 @@
+# A replica that kept no lane of a home took a stray machine for that home
+
+**Found by** two models on real processes. One was testing large regions, and the other looked for the same mistake under residency lists, as `unlisted-region-believes-a-lone-replica`.
+
+**How it showed.** One machine of a home of three ran as a region of one, out of its neighbours' reach. Replicas of another region sent it their publishes, and acknowledged them. With one lane and two columns, up to 45 of 240 acknowledged events were lost. From a region that was off the home's list, a revocation was lost.
+
+**Cause.** A home replica's mandate was judged against the local copy of each lane, and passed where there was none. That is sound only if some other lane of the home is kept.
+
+**Fix.** A replica that keeps none goes by `ReportedVoters`. It takes every listed replica for a voter, until a replica that it believes, and whose home commits, reports fewer. The count falls only when one process shows first the larger and then the smaller number. A stray has never shown the larger.
+
+`lantern form` made the same mistake. Most replicas of a region could say that they held nothing of a home, while all who keep it were silent. It now waits for most of each column.
+
+**Options.** The config file alone would refuse a growing home until its newcomers had started, so a planned change would fail publishes. Comparing only the listed replicas, as an empty copy does, lets in a stray that has since been given the right file.
+
+**Test.** `NonKeeperTest`, for both reasons to keep no lane, and `FormingCheckTest`.
+
+**Cost.** The count is only in memory. Suppose that half or more of a home's listed replicas neither vote nor run, as early in a move. Such a replica then refuses that home's publishes if it restarts, or if it was cut off while those voters were removed. That ends when they start, or leave the file. No message has changed.

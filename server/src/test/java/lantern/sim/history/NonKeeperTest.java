@@ -1,0 +1,177 @@
+package lantern.sim.history;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import lantern.base.cluster.Residency;
+import lantern.edge.revocation.Revocation;
+import lantern.node.replica.Controls.Change;
+import lantern.sim.ConfigFiles;
+import lantern.sim.Machine;
+import lantern.sim.Revoker;
+import lantern.sim.Settings;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Whom a replica takes for a home of which it keeps no lane. */
+class NonKeeperTest {
+  enum Reason {
+    OTHER_COLUMN,
+    OFF_THE_LIST
+  }
+
+  private static final Revocation REVOCATION = Revocation.ofUser("ana", 200);
+
+  @AutoClose private World world;
+  private Revoker revoker;
+  private List<Machine> home;
+  private Machine first;
+  private List<Machine> rest;
+
+  private void forEachReason(Runnable scenario) {
+    for (var reason : Reason.values()) {
+      create(reason);
+      scenario.run();
+    }
+  }
+
+  private void create(Reason reason) {
+    if (world != null) world.close();
+    var settings = Settings.of(3, 2).withLanes(1).changingVoters();
+    world = new World(reason == Reason.OTHER_COLUMN ? settings.inColumns() : settings, 1);
+    world.judge.historyIsLost = true;
+    revoker = new Revoker(world);
+    home = world.in(0);
+    first = home.getFirst();
+    rest = home.subList(1, 3);
+    if (reason == Reason.OFF_THE_LIST) {
+      world.restrict(new Residency(Map.of(first.region, Set.of()), Set.of(first.region)));
+    }
+  }
+
+  @Test
+  void aMachineWithAnOldConfigFileIsNotTakenForItsHome() {
+    forEachReason(this::runWithAnOldFile);
+  }
+
+  private void runWithAnOldFile() {
+    world.settle();
+    store();
+    world.cut(List.of(first), rest);
+
+    first.wipe().listing(List.of(first));
+
+    assertTheFirstIsNotTakenForTheHome();
+  }
+
+  @Test
+  void norIsOneThatRanAloneAndNowHasTheRightFile() {
+    forEachReason(this::runAloneAndThenWithTheRightFile);
+  }
+
+  private void runAloneAndThenWithTheRightFile() {
+    world.settle();
+    store();
+    world.cut(List.of(first), rest);
+    Runnable mend = world.isolate(List.of(first));
+    first.wipe().listing(List.of(first)).start();
+    world.runFor(ofSeconds(5));
+
+    first.kill().ownFile = null;
+    mend.run();
+
+    assertTheFirstIsNotTakenForTheHome();
+  }
+
+  @Test
+  void aHomeOfOneIsBelievedWhileItsNewcomersHaveYetToStart() {
+    forEachReason(this::listNewcomersThatDoNotStart);
+  }
+
+  private void listNewcomersThatDoNotStart() {
+    var files = new ConfigFiles(world);
+    var running = Stream.concat(Stream.of(first), world.in(1).stream()).toList();
+    running.forEach(it -> files.start(it, files.listing(running, ofMinutes(10))));
+    store();
+
+    for (var machine : running.reversed()) {
+      files.give(machine, () -> files.listing(world.machines, ofMinutes(10)));
+      assertIsBelievedThroughACut();
+    }
+  }
+
+  @Test
+  void andSoIsOneThatHasShrunkToOneBeforeTheFileDoes() {
+    create(Reason.OFF_THE_LIST);
+    var lane = world.settle().topology.lanes().getFirst();
+
+    for (var leaving : rest) {
+      world.runUntil(
+          "it is removed",
+          () -> {
+            home.stream()
+                .filter(Machine::isUp)
+                .forEach(it -> it.process.change(new Change.Remove(leaving.id)));
+            return !world.group(first, lane).voters().contains(leaving.id);
+          });
+      world.runFor(ofSeconds(5));
+      leaving.kill();
+      world.runFor(ofSeconds(5));
+    }
+
+    assertIsBelievedThroughACut();
+  }
+
+  private void assertIsBelievedThroughACut() {
+    world.runFor(ofSeconds(10));
+    assertTrue(isAcknowledged());
+    Runnable mend = world.isolate(home);
+    world.runFor(ofSeconds(20));
+    mend.run();
+    store();
+  }
+
+  /** The other region hears only the first replica, before and after a restart of its own. */
+  private void assertTheFirstIsNotTakenForTheHome() {
+    Runnable mend = world.cut(world.in(1), rest);
+    first.start();
+    assertIsRefusedForAWhile();
+    nonKeeper().kill().start();
+    assertIsRefusedForAWhile();
+
+    mend.run();
+
+    store();
+  }
+
+  private void assertIsRefusedForAWhile() {
+    assertTrue(world.runFor(ofSeconds(10)).isWell(first));
+    for (int i = 0; i < 8; i++) assertFalse(isAcknowledged());
+  }
+
+  private Machine nonKeeper() {
+    return world.in(1).stream().filter(it -> !keepsTheHome(it)).findFirst().orElseThrow();
+  }
+
+  private boolean keepsTheHome(Machine machine) {
+    return machine.process.lanes.stream()
+        .anyMatch(lane -> lane.isKept() && lane.id().home().equals(first.region));
+  }
+
+  /** A revocation is all that a region may send to a home whose list it is not on. */
+  private boolean isAcknowledged() {
+    var stored = revoker.revoke(nonKeeper(), REVOCATION, List.of(first.region));
+    return world.time.run(ofSeconds(3).toNanos(), () -> !stored.isEmpty());
+  }
+
+  private void store() {
+    world.runUntil("it is stored", this::isAcknowledged);
+  }
+}
