@@ -102,7 +102,7 @@ $defs:
     required: [homes]
     properties:
       homes:
-        description: For each home, `stored` or an error code.
+        description: For each home, `stored` or an error code. `*` stands for homes that this process has yet to list.
         type: object
         additionalProperties: { type: string }
 

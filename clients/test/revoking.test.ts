@@ -167,6 +167,35 @@ test('the admin ports refuse a revoked token', async () => {
   await until('it is let in', allAnswer(200));
   await until('it is revoked', async () => (await revoke({ sub: 'op' })).status === 200);
   await until('it is refused', allAnswer(401));
+  for (const { client } of cluster.replicas) {
+    const listHomes = () => fetch(`${client}/v1/homes`, { headers });
+    await until('the homes are not listed for it', async () => (await listHomes()).status === 401);
+  }
+});
+
+test('an admin port that cannot learn of revocations shows its state, and nothing else', async () => {
+  const token = tokenOf(cluster, { ...ALL, admin: true }, { sub: 'mallory' });
+  const gateway = cluster.replicas.find(({ id }) => id.startsWith('sydney') && id !== 'sydney-1');
+  const ask = (path: string, body?: object) =>
+    fetch(`${gateway?.admin}/v1/${path}`, {
+      headers: { authorization: `Bearer ${token}` },
+      ...(body && { method: 'POST', body: JSON.stringify(body) }),
+    }).then(
+      (reply) => reply.status,
+      () => 0,
+    );
+  for (const id of ['sydney-1', `${gateway?.id}`]) await cluster.control('kill', id);
+  await cluster.control('start', `${gateway?.id}`);
+  await until('it shows its state', async () => (await ask('state')) === 200);
+  const statuses = await Promise.all([
+    ask(`topic?topic=${TOPIC}`),
+    ask('connections'),
+    ask('config', { apply: 'x' }),
+    ask('members', { gone: ['sydney-1'] }),
+  ]);
+  await cluster.control('start', 'sydney-1');
+  await until('it shows all', async () => (await ask('connections')) === 200);
+  deepEqual(statuses, [503, 503, 503, 409]);
 });
 
 test('a gateway lets no token write that was revoked while its replica was down', async () => {

@@ -21,7 +21,7 @@ import lantern.slices.message.Census;
 /** A gateway's host. It has no disk. */
 public final class GatewayHost extends Host {
   /** The config file for its next start, if that is not the world's. */
-  Topology ownFile;
+  public Topology ownFile;
 
   private Run process;
 
@@ -96,6 +96,11 @@ public final class GatewayHost extends Host {
     @Override
     Freshness.Standing standing(Region home) {
       return upstream.of(home);
+    }
+
+    @Override
+    Topology topology() {
+      return topology;
     }
 
     @Override

@@ -193,6 +193,11 @@ public final class Instance extends Program {
   }
 
   @Override
+  Topology topology() {
+    return topology;
+  }
+
+  @Override
   public boolean keeps(Region home) {
     return topology.residency().allows(host.region, home);
   }

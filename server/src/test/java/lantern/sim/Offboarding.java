@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
 import lantern.base.identity.RevocationKey;
 import lantern.base.identity.RevocationKey.Claim;
 import lantern.base.identity.TokenId;
@@ -25,8 +27,18 @@ public final class Offboarding {
 
   private Offboarding() {}
 
+  /** It plays a world of {@link ChangingHomes} too. */
   public static Map<String, Long> run(long seed) {
-    return inRandomWorld(seed, Offboarding::play);
+    var counts = inRandomWorld(seed, Offboarding::play);
+    ChangingHomes.run(seed).forEach((what, count) -> counts.merge(what, count, Long::sum));
+    return counts;
+  }
+
+  /** A config file that has only those of the world's homes. */
+  public static Topology listing(World world, List<Region> homes) {
+    var regions = world.topology.byRegion();
+    regions.keySet().retainAll(homes);
+    return new Topology(regions, world.topology.laneCounts(), world.topology.layout());
   }
 
   /** Either name may be null. */
@@ -45,18 +57,28 @@ public final class Offboarding {
       world.indexLimits =
           new IndexLimits(1 << 20, world.any(List.of(300, 1 << 20)), 4096, tapBytes, 1);
       Seeds.showProductLog(world);
-      try {
-        world.machines.forEach(Machine::start);
-        for (int i = 0; i < 2; i++) world.addGateway(world.any(world.topology.regions()));
-        world.view(world.topics, world.hosts());
-        world.author.start(MILLISECONDS.toNanos(200));
-        play.accept(world);
-        return world.counts;
-      } catch (RuntimeException | AssertionError e) {
-        long millis = world.time.nowNanos() / 1_000_000;
-        throw new AssertionError(
-            "seed %d at %d ms: %s; %s".formatted(seed, millis, e.getMessage(), settings), e);
-      }
+      return reporting(
+          seed,
+          world,
+          () -> {
+            world.machines.forEach(Machine::start);
+            for (int i = 0; i < 2; i++) world.addGateway(world.any(world.topology.regions()));
+            world.view(world.topics, world.hosts());
+            world.author.start(MILLISECONDS.toNanos(200));
+            play.accept(world);
+          });
+    }
+  }
+
+  /** A failure says how to play it again. */
+  static Map<String, Long> reporting(long seed, World world, Runnable play) {
+    try {
+      play.run();
+      return world.counts;
+    } catch (RuntimeException | AssertionError e) {
+      long millis = world.time.nowNanos() / 1_000_000;
+      throw new AssertionError(
+          "seed %d at %d ms: %s; %s".formatted(seed, millis, e.getMessage(), world.settings), e);
     }
   }
 

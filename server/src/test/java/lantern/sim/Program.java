@@ -58,6 +58,9 @@ public abstract class Program {
 
   public abstract Topics topics();
 
+  /** By the config file that it has taken up. */
+  abstract Topology topology();
+
   /** Whether its client port takes that home's topics, as far as residency goes. */
   public abstract boolean keeps(Region home);
 

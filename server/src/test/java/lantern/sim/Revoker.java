@@ -2,6 +2,7 @@ package lantern.sim;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +14,10 @@ import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
 import lantern.base.meter.RevocationMeters;
 import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
 import lantern.edge.revocation.RequestPasses;
+import lantern.edge.revocation.RequestPasses.Ruling;
+import lantern.edge.revocation.RequestPasses.Use;
 import lantern.edge.revocation.Revocation;
 import lantern.edge.revocation.Revocations;
 
@@ -21,6 +25,9 @@ import lantern.edge.revocation.Revocations;
 public final class Revoker {
   /** A proof lasts 3 s, and the home's answer may have taken as long as any publish's. */
   private static final long WRITE_NANOS = SECONDS.toNanos(3 + 5);
+
+  /** As many topics as a simulated gateway has room for. */
+  private static final int CROWD = 1000;
 
   private record Stored(Revocation revocation, Region home, long atNanos, List<Epoch> epochs) {}
 
@@ -38,10 +45,16 @@ public final class Revoker {
   /** A token that is dated before this second may be older than every home. */
   public long forgottenSecond;
 
+  /** One home never loses its history, so no other may revive a token that has a date. */
+  boolean hasLastingHome;
+
   private final World world;
   private final Map<Program, Port> ports = new HashMap<>();
   private final List<Revocation> asked = new ArrayList<>();
   private final List<Stored> stored = new ArrayList<>();
+
+  /** The last home's answer, for each call that was told that every home has stored it. */
+  private final List<Stored> everywhere = new ArrayList<>();
 
   public Revoker(World world) {
     this.world = world;
@@ -57,10 +70,13 @@ public final class Revoker {
     var done = new HashSet<Region>();
     if (!(via.running() instanceof Program process)) return done;
     asked.add(revocation);
+    var listed = process.topology().regions();
     for (Region home : homes) {
+      if (!listed.contains(home)) continue;
       var epochs = epochsOf(home);
       revocation.storeIn(
           home,
+          process.topology(),
           publisherOf(process),
           process.nowNanos(),
           failure -> {
@@ -68,6 +84,7 @@ public final class Revoker {
             done.add(home);
             stored.add(new Stored(revocation, home, world.time.nowNanos(), epochs));
             world.count("revocations stored");
+            if (done.containsAll(listed)) everywhere.add(stored.getLast());
           });
     }
     return done;
@@ -81,6 +98,37 @@ public final class Revoker {
           var done = revoke(via, revocation, homes);
           return world.time.run(SECONDS.toNanos(2), () -> done.size() == homes.size());
         });
+  }
+
+  /** Takes all of a gateway's room for lookups in that home, until the result is run. */
+  public Runnable crowd(GatewayHost gateway, Region home) {
+    if (!(gateway.running() instanceof Program process)
+        || !process.topology().keeps(gateway.region, home)) return () -> {};
+    var topics = process.topics();
+    var tap = topics.tap(_ -> {});
+    var crowd = new ArrayList<Topic>();
+    for (int i = 0; i < CROWD; i++) {
+      var topic = Topic.hidden(home.name(), "crowd/" + i).orElseThrow();
+      crowd.add(topic);
+      Runnable watch =
+          () -> {
+            if (!crowd.isEmpty()) tap.watch(topic);
+          };
+      if (topics.fetch(topic, () -> world.time.after(0, watch))) watch.run();
+    }
+    world.runFor(Duration.ofSeconds(1));
+    return () -> {
+      crowd.forEach(tap::unwatch);
+      crowd.clear();
+    };
+  }
+
+  /** What the admin port of that host would be told of a token, within 3 s. */
+  public Ruling ruleOnOperator(Host host, TokenId id, Use use) {
+    var rulings = new ArrayList<Ruling>();
+    portOf(host.running()).requests().ruleSoon(id, host.region, use, rulings::add);
+    world.time.run(SECONDS.toNanos(3), () -> !rulings.isEmpty());
+    return rulings.getFirst();
   }
 
   /** With no fault in force: every revoked token is out, and every other is served. */
@@ -129,6 +177,12 @@ public final class Revoker {
       Judge.require(
           !(it.home.equals(home) && it.atNanos < dueNanos && holdsAgainst(it, id)), promise);
     }
+    if (!hasLastingHome || id.issuedAtSeconds() == 0) return;
+    for (Stored it : everywhere) {
+      Judge.require(
+          !(it.atNanos < dueNanos && voids(it.revocation, id)),
+          "a revocation holds in a home that was added or restored");
+    }
   }
 
   /** Says that every home lost every disk in that second. */
@@ -148,7 +202,7 @@ public final class Revoker {
   private Port open(Program process) {
     var revocations =
         new Revocations(
-            () -> world.topology.homesKeptIn(process.host.region),
+            () -> process.topology().homesKeptIn(process.host.region),
             process.topics(),
             process::standing,
             publisherOf(process),

@@ -56,7 +56,8 @@ public final class TokenHolder implements Outlet {
   }
 
   private List<Topic> topicsHere() {
-    return world.topics.stream().filter(it -> process.keeps(it.home())).toList();
+    var homes = process.topology().homesKeptIn(process.host.region);
+    return world.topics.stream().filter(it -> homes.contains(it.home())).toList();
   }
 
   public void disconnect() {

@@ -2,7 +2,6 @@ package lantern.base.presence;
 
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import lantern.base.admission.Draft;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Topology;
@@ -43,11 +42,7 @@ public record MemberNote(long sender, long number, long follows, List<Part> part
 
   /** A topic of that lane, so that notes sent to it reach the lane's leader. */
   public static Topic addressOf(LaneId lane, Topology topology) {
-    return IntStream.iterate(0, suffix -> suffix + 1)
-        .mapToObj(suffix -> Topic.hidden(lane.home().name(), PATH + suffix).orElseThrow())
-        .filter(topic -> topic.lane(topology).equals(lane))
-        .findFirst()
-        .orElseThrow();
+    return Topic.hiddenIn(lane, PATH, topology);
   }
 
   public static boolean isIn(Draft draft) {

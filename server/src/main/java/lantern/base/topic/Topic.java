@@ -79,6 +79,14 @@ public final class Topic {
     return parse(under + "/" + HIDDEN + "/" + path);
   }
 
+  /** One of the server's own that lies in that lane. Its path is the prefix and a number. */
+  public static Topic hiddenIn(LaneId lane, String prefix, Topology topology) {
+    for (int suffix = 0; ; suffix++) {
+      Topic topic = hidden(lane.home().name(), prefix + suffix).orElseThrow();
+      if (topic.lane(topology).equals(lane)) return topic;
+    }
+  }
+
   public boolean isHidden() {
     return name.contains("/" + HIDDEN + "/") || name.endsWith("/" + HIDDEN);
   }

@@ -53,6 +53,7 @@ import lantern.edge.port.records.SupportDesk;
 import lantern.edge.port.wire.SpillFile;
 import lantern.edge.port.wire.Transport;
 import lantern.edge.revocation.RequestPasses.Ruling;
+import lantern.edge.revocation.RequestPasses.Use;
 
 /** A replica's client port. Its methods are safe on any thread but its own. */
 public final class ClientPort implements AutoCloseable {
@@ -244,11 +245,11 @@ public final class ClientPort implements AutoCloseable {
   /**
    * Whether an admin token is revoked. The publishers' last thread answers: no storm reaches it.
    */
-  public CompletableFuture<Ruling> ruleOnOperator(TokenId token) {
+  public CompletableFuture<Ruling> ruleOnOperator(TokenId token, Optional<Region> home, Use use) {
     var ruling = new CompletableFuture<Ruling>();
     Shard shard = shards.getLast();
-    shard.loop.execute(
-        () -> shard.revoked.passes().ruleOnOperator(token, shard.parts.region(), ruling::complete));
+    Region judge = home.filter(shard.names::serves).orElse(shard.parts.region());
+    shard.loop.execute(() -> shard.revoked.passes().ruleSoon(token, judge, use, ruling::complete));
     return ruling;
   }
 

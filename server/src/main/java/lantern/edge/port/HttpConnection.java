@@ -313,8 +313,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
       }
       case "/v1/homes" -> {
         requireGetOrHead(request);
-        authenticate(request);
-        exchange.answer(shard.names.homes());
+        shard.revoked.answerHomes(authenticate(request).grant(), shard.names, exchange::answer);
       }
       case "/v1/client.js" -> {
         requireGetOrHead(request);

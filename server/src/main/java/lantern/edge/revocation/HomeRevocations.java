@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
@@ -34,6 +35,9 @@ final class HomeRevocations {
   /** After a start or a cut, a process has this long to reach a home, before failing excuses it. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(10);
 
+  /** Two replicas may date one copy this far apart. */
+  private static final long SAME_AGE_NANOS = SECONDS.toNanos(1);
+
   /** One key's head in this home. */
   final class Lookup {
     /** The key's passes have no answer for this home until it is open. */
@@ -42,6 +46,9 @@ final class HomeRevocations {
     private final KeyInUse user;
     private final Followed head;
     private long openedNanos;
+
+    /** It was answered from a copy that had gone back, and has yet to catch up. */
+    private boolean isStale;
 
     private Lookup(KeyInUse user, boolean isAwaited) {
       this.user = user;
@@ -54,7 +61,8 @@ final class HomeRevocations {
     }
 
     boolean leavesUnknown(Region home) {
-      return isAwaited && head.stage() != Stage.OPEN && region.equals(home);
+      return region.equals(home)
+          && (isStale || isWorthWaitingFor() || head.stage() == Stage.REFUSED);
     }
 
     void close() {
@@ -68,7 +76,11 @@ final class HomeRevocations {
     }
 
     private void take(long before) {
-      if (opened.add(this)) openedNanos = all.nowNanos();
+      if (opened.add(this)) {
+        openedNanos = all.nowNanos();
+        isStale = isSetBack(all.freshness.of(region));
+        hasStaleLookups |= isStale;
+      }
       all.raise(user, before);
     }
   }
@@ -100,6 +112,11 @@ final class HomeRevocations {
   private final long startedNanos;
   private long openedNanos;
   private long triesFromNanos;
+  private long provenNanos;
+  private boolean hasStaleLookups;
+
+  /** The freshest that the copy has ever been here. */
+  private OptionalLong bestAsOfNanos = OptionalLong.empty();
 
   /** The process can answer for its topics, though perhaps from an old disk. */
   private boolean isOpen;
@@ -125,6 +142,7 @@ final class HomeRevocations {
     this.region = region;
     this.all = all;
     this.startedNanos = all.nowNanos();
+    this.provenNanos = startedNanos;
     this.sent = new NoticeCount(region, all);
     followed.add(all.heads.of(Revocation.noticesOf(region), this::takeNotice));
     for (Highest one : highest) {
@@ -136,7 +154,12 @@ final class HomeRevocations {
 
   /** A copy that is cut off may be read: it lacks the home's newer events too. */
   boolean isKnownFor(Use use) {
-    return isCurrent || (use != Use.WRITING && isReadable && !hasJustHealed());
+    return isCurrent || (use.takesALaggingCopy() && isReadable && !hasJustHealed());
+  }
+
+  /** When it last had proof that it lacked no revocation, or else when it started. */
+  long provenNanos() {
+    return provenNanos;
   }
 
   boolean hasBeenKnown() {
@@ -152,6 +175,12 @@ final class HomeRevocations {
     long second = wasReadable ? 0 : Long.MAX_VALUE;
     for (Followed one : followed) second = Math.max(second, one.epoch().second());
     return second;
+  }
+
+  /** Whether the copy has had all that the home stored before that second. */
+  boolean wasHeardSince(long second) {
+    return isCurrent
+        || (bestAsOfNanos.isPresent() && all.secondAt(bestAsOfNanos.getAsLong()) >= second);
   }
 
   boolean voidsOlderTokens() {
@@ -199,6 +228,7 @@ final class HomeRevocations {
    */
   void settle(Standing standing) {
     if (isOpen) judge(standing);
+    if (!isSetBack(standing)) noteLevel(standing);
     if (!isOpen || (hasGap && !Certainty.covers(standing, gapNanos))) return;
     hasGap = false;
     while (!opened.isEmpty() && Certainty.covers(standing, opened.getFirst().openedNanos)) {
@@ -219,6 +249,21 @@ final class HomeRevocations {
     }
   }
 
+  /** A gateway goes back with a replica that was restored, or when it moves to one that lags. */
+  private boolean isSetBack(Standing standing) {
+    if (bestAsOfNanos.isEmpty()) return false;
+    return standing.asOfNanos().isEmpty()
+        || bestAsOfNanos.getAsLong() - standing.asOfNanos().getAsLong() > SAME_AGE_NANOS;
+  }
+
+  private void noteLevel(Standing standing) {
+    if (bestAsOfNanos.isEmpty()
+        || standing.asOfNanos().orElseThrow() - bestAsOfNanos.getAsLong() > 0)
+      bestAsOfNanos = standing.asOfNanos();
+    if (hasStaleLookups) opened.forEach(lookup -> lookup.isStale = false);
+    hasStaleLookups = false;
+  }
+
   private boolean hasJustHealed() {
     return wasCutOff && !all.freshness.of(region).cutOff();
   }
@@ -237,6 +282,7 @@ final class HomeRevocations {
         lagNanos <= Math.min(PROOF_NANOS, nowNanos - startedNanos)
             || (hasEveryNotice && sent.isAtMost(notices, nowNanos - PROOF_NANOS))
             || (isDated && !wasCutOff && notices == 0 && sent.isBeforeUpgrade());
+    if (isCurrent) provenNanos = nowNanos;
     if (hasHealed) triesFromNanos = nowNanos;
     boolean hasHadTime = (ridesOutCuts && wasCutOff) || nowNanos - triesFromNanos > CATCH_UP_NANOS;
     if (isCurrent) isReadable = true;

@@ -46,10 +46,15 @@ public abstract class Pass {
 
   /** Whether {@link #isRevoked} takes account of that home's revocations. */
   final boolean knows(Region home, RequestPasses.Use use) {
+    return !id.isRevocable() || revocations.knows(home, this, use);
+  }
+
+  /** Each lookup that it needs in that home has a sound answer. */
+  final boolean isAnsweredBy(Region home) {
     for (KeyInUse one : keys) {
       for (var lookup : one.lookups) if (lookup.leavesUnknown(home)) return false;
     }
-    return !id.isRevocable() || revocations.knows(home, id, use);
+    return true;
   }
 
   final boolean awaitsLookup() {

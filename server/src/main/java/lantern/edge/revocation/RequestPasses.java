@@ -21,8 +21,14 @@ public final class RequestPasses {
   public enum Use {
     READING,
     WRITING,
-    /** The admin port, which must also serve to repair a home that cannot answer. */
-    OPERATING
+    /** Seeing a replica's state, or an order that loses nothing. Its home may be down. */
+    REPAIRING,
+    /** An order that may lose events, to a home that may be down. */
+    FORCING;
+
+    boolean takesALaggingCopy() {
+      return this == READING || this == REPAIRING;
+    }
   }
 
   /** What a token may do in one home. */
@@ -86,10 +92,9 @@ public final class RequestPasses {
     return pass.whyVoid();
   }
 
-  /** Judges a token for the admin port of a process in that region. */
-  public void ruleOnOperator(TokenId id, Region region, Consumer<Ruling> then) {
-    if (fetch(id, () -> ruleOnOperator(id, region, then)))
-      then.accept(rule(id, region, Use.OPERATING));
+  /** Gives the ruling once it is worth asking for. */
+  public void ruleSoon(TokenId id, Region home, Use use, Consumer<Ruling> then) {
+    if (fetch(id, () -> ruleSoon(id, home, use, then))) then.accept(rule(id, home, use));
   }
 
   private Kept passOf(TokenId id) {

@@ -1,7 +1,9 @@
 package lantern.edge.revocation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.function.Predicate.not;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -9,7 +11,9 @@ import java.util.function.Consumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
+import lantern.base.admission.RollCall;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
 import lantern.base.identity.RevocationKey;
 import lantern.base.identity.RevocationKey.Claim;
 import lantern.base.topic.Topic;
@@ -57,12 +61,33 @@ public record Revocation(RevocationKey key, long before) {
   }
 
   /**
-   * Raises the heads, and only then sends the notice, so that whoever misses the notice finds the
-   * heads raised. Repeating it is harmless.
+   * Repeating it is harmless.
    *
-   * @param failure is given nothing if the home has stored it all
+   * @param topology the caller's, which must store it in each of those homes
+   * @param publisher must answer on the caller's thread
+   * @param failure is given nothing if the home has stored it all, and knows of no other home
    */
   public void storeIn(
+      Region home,
+      Topology topology,
+      PublishService publisher,
+      long askedAtNanos,
+      Consumer<Optional<Outcome>> failure) {
+    var results = new ArrayList<Optional<Outcome>>(2);
+    Consumer<Optional<Outcome>> ofBoth =
+        result -> {
+          results.add(result);
+          if (results.size() == 2) failure.accept(results.getFirst().or(results::getLast));
+        };
+    write(home, publisher, askedAtNanos, ofBoth);
+    publisher.publish(
+        RollCall.to(home, topology),
+        askedAtNanos,
+        told -> ofBoth.accept(told.stream().filter(not(RollCall.COMPLETE::equals)).findFirst()));
+  }
+
+  /** The notice follows the heads, so that whoever misses it finds them raised. */
+  private void write(
       Region home,
       PublishService publisher,
       long askedAtNanos,

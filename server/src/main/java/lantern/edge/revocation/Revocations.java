@@ -1,5 +1,6 @@
 package lantern.edge.revocation;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -40,6 +41,9 @@ public final class Revocations {
 
   /** A home that a process has not come to know in this long may need an operator. */
   private static final long REPAIR_AFTER_NANOS = SECONDS.toNanos(10);
+
+  /** A dismissed operator is issued no new token, so a fresh one is some evidence by itself. */
+  private static final long FRESH_NANOS = SECONDS.toNanos(600);
 
   /** An epoch that is dated further ahead came from a wrong clock, and would void every token. */
   private static final long CLOCKS_DIFFER_SECONDS = 60;
@@ -158,11 +162,39 @@ public final class Revocations {
     return inUse.values();
   }
 
-  boolean knows(Region home, TokenId token, Use use) {
-    if (use == Use.OPERATING && nowNanos - startedNanos > REPAIR_AFTER_NANOS) return true;
-    return homes.get(home) instanceof HomeRevocations it
-        && it.isKnownFor(use)
-        && !needsSecondOpinion(token);
+  /** By the wall clock. */
+  long secondAt(long nanos) {
+    return (wallMillis.getAsLong() - NANOSECONDS.toMillis(nowNanos - nanos)) / 1000;
+  }
+
+  boolean knows(Region region, Pass pass, Use use) {
+    if (!(homes.get(region) instanceof HomeRevocations home)) return false;
+    return mayRepair(home, pass.id, use)
+        || (home.isKnownFor(use)
+            && pass.isAnsweredBy(region)
+            && !needsSecondOpinion(pass.id)
+            && isVouchedFor(pass, home));
+  }
+
+  /** A home that is down cannot say whom it has revoked, and stays down until it is repaired. */
+  private boolean mayRepair(HomeRevocations home, TokenId token, Use use) {
+    if (use != Use.REPAIRING && use != Use.FORCING) return false;
+    long freshFromNanos = Math.max(home.provenNanos(), nowNanos - FRESH_NANOS);
+    return nowNanos - startedNanos > REPAIR_AFTER_NANOS
+        && (use == Use.REPAIRING || token.issuedAtSeconds() > secondAt(freshFromNanos));
+  }
+
+  /** A home lacks the revocations from before its epoch, so an older home must answer for those. */
+  private boolean isVouchedFor(Pass pass, HomeRevocations home) {
+    long neededSecond = Math.max(pass.id.issuedAtSeconds(), rememberedFromSecond);
+    long begunSecond = home.remembersFromSecond();
+    if (begunSecond <= neededSecond) return true;
+    for (var other : homes.entrySet()) {
+      if (other.getValue().remembersFromSecond() <= neededSecond
+          && other.getValue().wasHeardSince(begunSecond)
+          && pass.isAnsweredBy(other.getKey())) return true;
+    }
+    return false;
   }
 
   /** A token with no {@code iat} never is, or a new cluster could take none. */

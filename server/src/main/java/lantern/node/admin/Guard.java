@@ -14,8 +14,10 @@ import java.util.regex.Pattern;
 import lantern.base.access.Access;
 import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
+import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
 import lantern.edge.revocation.RequestPasses.Ruling;
+import lantern.edge.revocation.RequestPasses.Use;
 
 /** Keeps {@code /v1/} for admin tokens, and turns a failure into a reply. */
 public record Guard(Access access, Revoked revoked, Router router) implements HttpHandler {
@@ -24,12 +26,15 @@ public record Guard(Access access, Revoked revoked, Router router) implements Ht
 
   /** For a process that has no copy of the revocations. */
   public Guard(Access access, Router router) {
-    this(access, _ -> CompletableFuture.completedFuture(Ruling.GOOD), router);
+    this(access, (_, _, _) -> CompletableFuture.completedFuture(Ruling.GOOD), router);
   }
 
   /** Says whether a token is revoked. */
   public interface Revoked {
-    CompletableFuture<Ruling> ruleOn(TokenId token);
+    /**
+     * @param home empty for the process's own
+     */
+    CompletableFuture<Ruling> ruleOn(TokenId token, Optional<Region> home, Use use);
   }
 
   /** The paths of a replica's admin port, or of a gateway's. */
@@ -77,12 +82,8 @@ public record Guard(Access access, Revoked revoked, Router router) implements Ht
       }
       if (verdict instanceof Verdict.Accepted(Grant grant, _)) {
         if (!grant.isAdmin()) return AdminReply.error(403, "forbidden", "the token lacks `admin`");
-        Ruling ruling =
-            grant.id().isRevocable() ? ReplicaProbe.await(revoked.ruleOn(grant.id())) : Ruling.GOOD;
-        if (ruling == Ruling.UNKNOWN)
-          return AdminReply.error(
-              503, "not_ready", "it has yet to learn which tokens are revoked; retry");
-        if (ruling != Ruling.GOOD) return AdminReply.error(401, "unauthorized", ruling.cause());
+        var objection = RevocationCheck.objection(revoked, grant.id(), exchange);
+        if (objection.isPresent()) return objection.get();
       }
     }
     // HAProxy's health checks are OPTIONS by default.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What each path of a replica's admin port answers. */
 final class Routes implements Guard.Router {
-  private static final int CHANGE_MAX_BYTES = 16 * 1024;
+  static final int CHANGE_MAX_BYTES = 16 * 1024;
 
   /** Each holds a connection to every replica. */
   private static final int VIEWS_MAX_AT_ONCE = 4;

@@ -55,13 +55,14 @@ record SupportRoutes(
           case "GET /v1/usage" ->
               url -> usage(AdminQuery.of(url, "after", "project", "busiest", "limit"));
           case "GET /v1/topic" ->
-              url ->
-                  topic(
-                      AdminQuery.of(url, "topic", "since", "limit"),
-                      Guard.bearer(exchange.getRequestHeaders()));
+              url -> topic(topicQuery(url), Guard.bearer(exchange.getRequestHeaders()));
           default -> null;
         };
     return question == null ? Optional.empty() : Optional.of(reply(question, exchange));
+  }
+
+  static AdminQuery topicQuery(URI url) throws Refusal {
+    return AdminQuery.of(url, "topic", "since", "limit");
   }
 
   /** With auth off, nothing else would stop a page that has pointed its own name at this port. */

@@ -83,7 +83,10 @@ final class RevokeCommand implements Callable<Integer> {
     }
     answer.homes.forEach(
         (home, result) -> System.out.println(Terminal.oneLine(home + ": " + result)));
-    if (answer.homes.containsValue("not_ready")) {
+    if (answer.homes.containsKey("*")) {
+      complain(
+          "the config file at " + url + " lacks a home that others list; see `lantern status`");
+    } else if (answer.homes.containsValue("not_ready")) {
       complain(
           "a home is not yet heard, or the upgrade to 0.6.0 is unfinished; see `lantern status`");
     }

@@ -21,6 +21,7 @@ import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.Outcome.Refused;
+import lantern.base.admission.RollCall;
 import lantern.base.admission.SplitRequest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
@@ -204,6 +205,10 @@ public final class Publishing implements Endpoint {
       Scope scope,
       Consumer<List<Outcome>> caller,
       long nowNanos) {
+    if (RollCall.lacksAHome(drafts.getFirst(), topology)) {
+      caller.accept(Collections.nCopies(drafts.size(), RollCall.LACKS_A_HOME));
+      return;
+    }
     LaneId lane = drafts.getFirst().topic().lane(topology);
     var proposal =
         new Proposal(

@@ -84,7 +84,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 new LiveConfig(config, config, config.replica(ID).region(), Optional.of(ID)),
                 ID,
                 security,
-                _ -> CompletableFuture.completedFuture(Ruling.GOOD),
+                (_, _, _) -> CompletableFuture.completedFuture(Ruling.GOOD),
                 this,
                 this,
                 () -> clients,

@@ -1,6 +1,7 @@
 package lantern.edge.port.protocol;
 
 import java.util.Optional;
+import java.util.function.Consumer;
 import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
 import lantern.base.cluster.Region;
@@ -14,6 +15,23 @@ public record RevokedTokens(RequestPasses passes, Freshness freshness) {
   /** Whether the request can be judged now. If not, {@code then} runs once it can. */
   public boolean fetch(Grant grant, Runnable then) {
     return passes.fetch(grant.id(), then);
+  }
+
+  /** Lists the homes, for a token that could read any of them here. */
+  public void answerHomes(Grant grant, TopicNames names, Consumer<HttpReply> caller) {
+    if (!fetch(grant, () -> answerHomes(grant, names, caller))) return;
+    try {
+      caller.accept(homes(grant, names));
+    } catch (Refusal refusal) {
+      caller.accept(HttpReply.of(refusal));
+    }
+  }
+
+  private HttpReply homes(Grant grant, TopicNames names) throws Refusal {
+    for (Region home : names.topology().homesKeptIn(names.region())) {
+      if (bar(grant, home, Use.READING).isEmpty()) return names.homes();
+    }
+    throw notKnown(ErrorCode.NOT_READY, names.region());
   }
 
   public void checkReader(Grant grant, Region home) throws Refusal {

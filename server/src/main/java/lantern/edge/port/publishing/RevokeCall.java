@@ -3,10 +3,12 @@ package lantern.edge.port.publishing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import lantern.base.access.Grant;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
+import lantern.base.admission.RollCall;
 import lantern.base.cluster.Region;
 import lantern.base.meter.RevocationMeters;
 import lantern.edge.delivery.ErrorCode;
@@ -21,11 +23,15 @@ import lantern.edge.revocation.Revocation;
 final class RevokeCall {
   private static final String STORED = "stored";
 
+  /** Stands for the homes that this process has yet to list. */
+  private static final String UNLISTED_HOMES = "*";
+
   private final TopicNames names;
   private final List<Region> homes;
   private final RevocationMeters meters;
   private final Consumer<HttpReply> caller;
   private final Map<Region, String> results = new HashMap<>();
+  private boolean lacksAHome;
 
   RevokeCall(TopicNames names, RevocationMeters meters, Consumer<HttpReply> caller) {
     this.names = names;
@@ -48,10 +54,13 @@ final class RevokeCall {
       if (bars.containsKey(home)) continue;
       revocation.storeIn(
           home,
+          names.topology(),
           publisher,
           askedAtNanos,
-          failure ->
-              note(home, failure.map(RevokeCall::codeOf).map(JsonWriter::wireName).orElse(STORED)));
+          failure -> {
+            lacksAHome |= failure.equals(Optional.of(RollCall.LACKS_A_HOME));
+            note(home, failure.map(RevokeCall::codeOf).map(JsonWriter::wireName).orElse(STORED));
+          });
     }
   }
 
@@ -60,7 +69,9 @@ final class RevokeCall {
     if (results.size() < homes.size()) return;
     var json = new JsonWriter().open('{').name("homes").open('{');
     for (Region each : homes) json.member(each.name(), results.getOrDefault(each, ""));
-    boolean isWhole = results.values().stream().allMatch(STORED::equals);
+    lacksAHome |= !homes.containsAll(names.topology().regions());
+    if (lacksAHome) json.member(UNLISTED_HOMES, JsonWriter.wireName(ErrorCode.NOT_READY));
+    boolean isWhole = !lacksAHome && results.values().stream().allMatch(STORED::equals);
     (isWhole ? meters.stored : meters.incomplete).increment();
     int status = isWhole ? 200 : PublishReplies.FAILED_DEPENDENCY;
     caller.accept(HttpReply.json(status, json.close('}').close('}')));
@@ -70,6 +81,7 @@ final class RevokeCall {
     return switch (failure) {
       case Outcome.Refused.HOME_UNREACHABLE -> ErrorCode.HOME_UNREACHABLE;
       case Outcome.Refused.NOT_UPGRADED -> ErrorCode.NOT_READY;
+      case Outcome.WrongSeq _ -> ErrorCode.NOT_READY;
       case Outcome.Refused _ -> ErrorCode.OVERLOADED;
       default -> ErrorCode.OUTCOME_UNKNOWN;
     };

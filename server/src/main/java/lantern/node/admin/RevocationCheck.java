@@ -1,0 +1,71 @@
+package lantern.node.admin;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Optional;
+import lantern.base.cluster.Region;
+import lantern.base.identity.TokenId;
+import lantern.base.topic.Topic;
+import lantern.edge.port.protocol.Refusal;
+import lantern.edge.revocation.RequestPasses.Ruling;
+import lantern.edge.revocation.RequestPasses.Use;
+
+/** Refuses a revoked token. One that cannot be judged gets only what a home's repair needs. */
+final class RevocationCheck {
+  private static final AdminReply NOT_KNOWN =
+      AdminReply.error(503, "not_ready", "it has yet to learn which tokens are revoked; retry");
+
+  private static final AdminReply NOT_FRESH =
+      AdminReply.error(
+          409,
+          "refused",
+          "it cannot learn which tokens are revoked; give a token that has just been issued, or"
+              + " one with no sub and no jti");
+
+  private RevocationCheck() {}
+
+  static Optional<AdminReply> objection(Guard.Revoked revoked, TokenId token, HttpExchange exchange)
+      throws IOException, ReplicaProbe.Stuck {
+    if (!token.isRevocable()) return Optional.empty();
+    Use use =
+        switch (exchange.getRequestURI().getRawPath()) {
+          case "/v1/state", "/v1/cluster" -> Use.REPAIRING;
+          case "/v1/members" -> mayLoseEvents(exchange) ? Use.FORCING : Use.REPAIRING;
+          case "/v1/topic" -> Use.READING;
+          default -> Use.WRITING;
+        };
+    Optional<Region> home = use == Use.READING ? homeOfTopic(exchange) : Optional.empty();
+    Ruling ruling = ReplicaProbe.await(revoked.ruleOn(token, home, use));
+    return switch (ruling) {
+      case GOOD -> Optional.empty();
+      case UNKNOWN -> {
+        boolean needsFresh =
+            use == Use.FORCING
+                && ReplicaProbe.await(revoked.ruleOn(token, home, Use.REPAIRING)) == Ruling.GOOD;
+        yield Optional.of(needsFresh ? NOT_FRESH : NOT_KNOWN);
+      }
+      case REVOKED, TOO_OLD -> Optional.of(AdminReply.error(401, "unauthorized", ruling.cause()));
+    };
+  }
+
+  /** It leaves the body to be read again. */
+  private static boolean mayLoseEvents(HttpExchange exchange) throws IOException {
+    byte[] body = exchange.getRequestBody().readNBytes(Routes.CHANGE_MAX_BYTES);
+    exchange.setStreams(new ByteArrayInputStream(body), null);
+    try {
+      var request = Json.read(body, ChangeRequest.class);
+      return request.gone() != null || request.acceptLoss();
+    } catch (IOException refusedByItsRoute) {
+      return false;
+    }
+  }
+
+  private static Optional<Region> homeOfTopic(HttpExchange exchange) {
+    try {
+      return SupportRoutes.topicQuery(exchange.getRequestURI()).topic().map(Topic::home);
+    } catch (Refusal refusedByItsRoute) {
+      return Optional.empty();
+    }
+  }
+}
