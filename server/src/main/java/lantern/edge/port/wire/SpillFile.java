@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static javax.crypto.Cipher.DECRYPT_MODE;
@@ -19,10 +20,13 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,6 +56,9 @@ public final class SpillFile implements Closeable {
   /** Time for those who were last given room to read their events and use it. */
   private static final long REST_MILLIS = 5;
 
+  /** Writes and reads have their turn after so many blocks have been moved. */
+  private static final int MOVES_AT_A_TIME = 16;
+
   private final Path path;
   private final BooleanSupplier diskHasRoom;
   private final ExecutorService thread;
@@ -59,6 +66,11 @@ public final class SpillFile implements Closeable {
   private final int unwrittenMaxBytes;
   private final SecureRandom random = new SecureRandom();
   private final BitSet usedBlocks = new BitSet();
+
+  /** Whose each of those blocks is. */
+  private final Map<Integer, Extent> owners = new HashMap<>();
+
+  private boolean isCompacting;
   private @Nullable FileChannel channel;
   private boolean isFailing;
 
@@ -120,8 +132,8 @@ public final class SpillFile implements Closeable {
     void free() {
       thread.execute(
           () -> {
-            for (int i = 0; i < storedBlocks; i++) usedBlocks.clear(blocks[i]);
-            shrink();
+            for (int i = 0; i < storedBlocks; i++) vacate(blocks[i]);
+            compactSoon();
           });
     }
 
@@ -130,11 +142,8 @@ public final class SpillFile implements Closeable {
         if (!diskHasRoom.getAsBoolean()) throw new IOException("the disk is full");
         random.nextBytes(key);
         for (int i = 0; i < blocks.length; i++) {
-          blocks[i] = usedBlocks.nextClearBit(0);
-          var bytes =
-              ByteBuffer.wrap(cipher(ENCRYPT_MODE, i).doFinal(array, i * BLOCK_BYTES, lengthOf(i)));
-          while (bytes.hasRemaining()) file().write(bytes, startOf(i) + bytes.position());
-          usedBlocks.set(blocks[storedBlocks++]);
+          place(i, cipher(ENCRYPT_MODE, i).doFinal(array, i * BLOCK_BYTES, lengthOf(i)));
+          storedBlocks++;
         }
         isStored = true;
         isFailing = false;
@@ -146,16 +155,37 @@ public final class SpillFile implements Closeable {
 
     private Optional<ByteBuffer> load(int i) {
       if (i >= storedBlocks) return Optional.empty();
-      var bytes = ByteBuffer.allocate(lengthOf(i) + TAG_BYTES);
       try {
-        while (bytes.hasRemaining()) {
-          if (file().read(bytes, startOf(i) + bytes.position()) < 0) throw new EOFException();
-        }
-        return Optional.of(ByteBuffer.wrap(cipher(DECRYPT_MODE, i).doFinal(bytes.array())));
+        return Optional.of(ByteBuffer.wrap(cipher(DECRYPT_MODE, i).doFinal(sealed(i))));
       } catch (IOException | GeneralSecurityException e) {
         warn(e);
         return Optional.empty();
       }
+    }
+
+    private byte[] sealed(int i) throws IOException {
+      var bytes = ByteBuffer.allocate(lengthOf(i) + TAG_BYTES);
+      while (bytes.hasRemaining()) {
+        if (file().read(bytes, startOf(blocks[i]) + bytes.position()) < 0) throw new EOFException();
+      }
+      return bytes.array();
+    }
+
+    /** Writes one of its blocks at the file's first free place. */
+    private void place(int i, byte[] sealed) throws IOException {
+      int block = usedBlocks.nextClearBit(0);
+      var bytes = ByteBuffer.wrap(sealed);
+      while (bytes.hasRemaining()) file().write(bytes, startOf(block) + bytes.position());
+      blocks[i] = block;
+      usedBlocks.set(block);
+      owners.put(block, this);
+    }
+
+    private void moveDown(int block) throws IOException {
+      int i = 0;
+      while (blocks[i] != block) i++;
+      place(i, sealed(i));
+      vacate(block);
     }
 
     private Cipher cipher(int mode, int i) throws GeneralSecurityException {
@@ -164,10 +194,6 @@ public final class SpillFile implements Closeable {
       var cipher = Cipher.getInstance("ChaCha20-Poly1305");
       cipher.init(mode, new SecretKeySpec(key, "ChaCha20"), new IvParameterSpec(nonce));
       return cipher;
-    }
-
-    private long startOf(int i) {
-      return (long) blocks[i] * SEALED_BLOCK_BYTES;
     }
 
     private int lengthOf(int i) {
@@ -215,7 +241,7 @@ public final class SpillFile implements Closeable {
 
   /** Only on its own thread. */
   long sizeBytes() {
-    return (long) usedBlocks.length() * SEALED_BLOCK_BYTES;
+    return startOf(usedBlocks.length());
   }
 
   private int unwrittenBytes() {
@@ -225,6 +251,45 @@ public final class SpillFile implements Closeable {
   private FileChannel file() throws IOException {
     if (channel == null) channel = FileChannel.open(path, CREATE, READ, WRITE, DELETE_ON_CLOSE);
     return channel;
+  }
+
+  private static long startOf(int block) {
+    return (long) block * SEALED_BLOCK_BYTES;
+  }
+
+  private void vacate(int block) {
+    usedBlocks.clear(block);
+    owners.remove(block);
+  }
+
+  private boolean hasHoles() {
+    return owners.size() < usedBlocks.length();
+  }
+
+  /** After the work that waits, which may fill the holes or free what would be moved. */
+  private void compactSoon() {
+    if (isCompacting) return;
+    isCompacting = true;
+    try {
+      thread.execute(this::compact);
+    } catch (RejectedExecutionException closing) {
+      // The whole file is about to go.
+    }
+  }
+
+  /** Only a file's end can be given back, so its last blocks move into its holes. */
+  private void compact() {
+    isCompacting = false;
+    try {
+      for (int i = 0; i < MOVES_AT_A_TIME && hasHoles(); i++) {
+        int last = usedBlocks.length() - 1;
+        requireNonNull(owners.get(last)).moveDown(last);
+      }
+      if (hasHoles()) compactSoon();
+    } catch (IOException e) {
+      warn(e);
+    }
+    shrink();
   }
 
   /** Gives back the space after the last block that is in use. */

@@ -9,7 +9,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,5 +31,44 @@ class SpillFileTest {
       assertTrue(Files.size(seen) >= 40_000);
       assertFalse(Files.readString(seen, ISO_8859_1).contains("secret"));
     }
+  }
+
+  @Test
+  void itShrinksToWhatIsStillHeldWhereverThatLay(@TempDir Path folder) throws Exception {
+    Path seen = Files.createFile(folder.resolve("seen"));
+    Path path = Files.createLink(folder.resolve("spill"), seen);
+    var disk = new SteppedDisk();
+    var random = new Random(1);
+    var held = new LinkedHashMap<SpillFile.Extent, byte[]>();
+    try (var file = new SpillFile(path, 16 << 20, () -> true, disk)) {
+      for (int round = 0; round < 5; round++) {
+        for (int i = 0; i < 100; i++) {
+          var array = new byte[1 + random.nextInt(60_000)];
+          random.nextBytes(array);
+          held.put(file.write(array), array);
+        }
+        for (var extent : List.copyOf(held.keySet())) {
+          if (random.nextInt(10) == 0) continue;
+          extent.free();
+          held.remove(extent);
+        }
+        // The next round's writes and frees fall among the moves.
+        for (int i = 0; i < 203; i++) disk.work();
+      }
+      while (!disk.isIdle()) disk.work();
+
+      assertTrue(Files.size(seen) <= held.size() * 66_000L, Files.size(seen) + " bytes are kept");
+      for (var one : held.entrySet()) assertHolds(one.getValue(), one.getKey(), disk);
+    }
+  }
+
+  private static void assertHolds(byte[] array, SpillFile.Extent extent, SteppedDisk disk)
+      throws InterruptedException {
+    var read = ByteBuffer.allocate(array.length);
+    while (read.hasRemaining()) {
+      extent.read(read.position(), array.length, bytes -> read.put(bytes.orElseThrow()));
+      disk.work();
+    }
+    assertEquals(ByteBuffer.wrap(array), read.flip());
   }
 }
