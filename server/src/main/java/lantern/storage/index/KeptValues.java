@@ -65,7 +65,6 @@ final class KeptValues implements AutoCloseable {
 
   /** Takes a batch's kept values, and drops those that its events and resets replace. */
   synchronized void apply(Batch batch, long clockMillis) {
-    if (!rows.isEmpty()) batch.groups().forEach(this::dropIfReplaced);
     for (var kept : batch.kept()) {
       var row = ByteBuffer.allocate(DATA_AT + kept.data().length);
       row.putLong(kept.topic().high()).putLong(kept.topic().low()).putLong(kept.seq());
@@ -73,6 +72,8 @@ final class KeptValues implements AutoCloseable {
       row.putChar(kept.projectTag()).putChar((char) kept.data().length);
       put(row.put(kept.data()).flip());
     }
+    // Last, since a reset may follow a value in its own batch.
+    if (!rows.isEmpty()) batch.groups().forEach(this::dropIfReplaced);
   }
 
   synchronized void dropIfReplaced(Batch.Group later) {

@@ -75,6 +75,16 @@ final class KeptValuesTest {
   }
 
   @Test
+  void soIsOneThatIsResetInItsOwnBatch() {
+    rig.commit(List.of(kept(GAUGE, SECRET), new Numbered(GAUGE, 2, null, new byte[0], 0)));
+    pass(1);
+    rig.expireAll();
+    pass(3);
+    assertFalse(isOnDisk());
+    assertEquals(0, rig.index().keptBytes());
+  }
+
+  @Test
   void anExportCarriesValuesOfEverySizeOverManyPieces() {
     var topics = IntStream.rangeClosed(1, 1024).mapToObj(IndexRig::topic).toList();
     var events =
