@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import lantern.KnownBug;
 import lantern.base.topic.Topics.Page;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,20 @@ class SharedReadsTest extends WatchingGateway {
     assertEquals(List.of(new Page.Expired(at(10))), newcomer);
     assertEquals(3, firstNumber(underWay));
     assertEquals(2, first.topics.reads());
+  }
+
+  @Test
+  @KnownBug("shared-page-serves-an-expired-cursor")
+  void norDoesThePageOfCursorsThatCameJustInTime() {
+    first.topics.publish(BOARD, 10);
+    rig.run(10);
+    for (int seq = 0; seq < 10; seq++) rig.read(BOARD, at(seq), false);
+    rig.run(10);
+    first.topics.expireAll(BOARD);
+    var late = rig.read(BOARD, at(2), false);
+    rig.run(10);
+
+    assertEquals(List.of(new Page.Expired(at(10))), late);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import lantern.KnownBug;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
@@ -48,6 +49,17 @@ class EventTimesTest {
               .join(),
           "since " + since);
     }
+  }
+
+  @Test
+  @KnownBug("since-skips-events-after-a-failover")
+  void aSearchSkipsNoEventThoughALaterLeadersClockIsBehind() {
+    publishAt(98_000);
+    for (int seq = 2; seq <= 40; seq++) publishAt(seq <= 10 ? 100_000 : 70_000);
+    assertEquals(
+        Optional.of(new HistorySearch.Found(1, false)),
+        HistorySearch.find(rig.topics(), fromTheFirst(), 40, 99_000, Thread::startVirtualThread)
+            .join());
   }
 
   private void publishAt(long millis) {
