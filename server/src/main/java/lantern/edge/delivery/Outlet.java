@@ -39,6 +39,11 @@ public interface Outlet {
   /** False if some bytes had to wait: the session then has no turn until {@link Session#resume}. */
   boolean flush();
 
+  /** Whether a flush would write nothing. An outlet may swallow frames that it is sent. */
+  default boolean isEmpty() {
+    return false;
+  }
+
   /** Whether its user follows as many topics as its token allows. */
   default boolean isAtTokensLimit() {
     return false;

@@ -226,6 +226,7 @@ public final class Session extends Bag.Member {
   /** Returns whether it wants another. */
   boolean takeTurn(long nowNanos) {
     if (!canSend()) return false;
+    long sentBeforeNanos = lastSentNanos;
     if (requests.size() > 0 && held == null && !awaitsReview && behind == 0)
       held = new HeldAnswers();
     if (owesRoundTrip) send(Frame.Unsubscribed.ROUND_TRIP);
@@ -233,7 +234,10 @@ public final class Session extends Bag.Member {
     if (requests.size() > 0) subscriptions.answerRequests(nowNanos);
     if (paging.beginTurn(nowNanos)) serveThoseWhoNeedPages(nowNanos);
     while (maySendDue() && hasRoom()) takeDue().serve(nowNanos);
-    if (!goesOnHolding()) endTurn(nowNanos);
+    if (!goesOnHolding()) releaseHeld();
+    // Frames that the client never sees must not put off its ping.
+    if (outlet.isEmpty()) lastSentNanos = sentBeforeNanos;
+    if (held == null) endTurn(nowNanos);
     flush();
     return canSend() && hasMoreNow();
   }
@@ -260,7 +264,6 @@ public final class Session extends Bag.Member {
   }
 
   private void endTurn(long nowNanos) {
-    releaseHeld();
     boolean hasWritten = lastSentNanos == nowNanos;
     if (!awaitsReview && !statuses.isRepeatDue(hasWritten, nowNanos)) return;
     awaitsReview = false;

@@ -206,6 +206,11 @@ abstract class Subscriber extends Client implements Outlet {
   }
 
   @Override
+  public boolean isEmpty() {
+    return wire.isEmpty();
+  }
+
+  @Override
   public boolean isLosingPackets() {
     return Transport.isLosingPackets(wire.channel());
   }

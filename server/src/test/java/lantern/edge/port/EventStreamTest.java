@@ -59,6 +59,15 @@ class EventStreamTest {
   }
 
   @Test
+  void meanwhileAQuietStreamIsStillPinged() throws IOException {
+    port.topics.unserved = BOARD;
+    Caller stream = port.connect().request(TWO_TOPICS + "&heartbeat=2").expect(200, "");
+    stream.line();
+    for (String type : List.of("'subscribed'", "'not_ready'", "'status'", "'ping'"))
+      expect(stream, "0-0,k3x9-0", type);
+  }
+
+  @Test
   void untilThenItsPlaceInTheIdIsACursorOfNoHistory() throws IOException {
     port.topics.publish(BOARD, 2);
     port.topics.unserved = BOARD;

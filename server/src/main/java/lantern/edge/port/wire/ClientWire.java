@@ -82,6 +82,11 @@ public final class ClientWire {
     return drainedNanos;
   }
 
+  /** Whether nothing has been put that a flush would write. */
+  public boolean isEmpty() {
+    return gathered.position() == 0 && overflow == null;
+  }
+
   public boolean hasRoom() {
     return writeBuffer.hasRoom() && overflow == null && !blocked && !isHeldBack;
   }
@@ -143,7 +148,7 @@ public final class ClientWire {
 
   /** False if some bytes have to wait. */
   public boolean flush() {
-    while (!blocked && (gathered.position() > 0 || overflow != null)) {
+    while (!blocked && !isEmpty()) {
       if (overflow != null) refill(overflow);
       if (gathered.position() > 0) writeGathered();
     }
