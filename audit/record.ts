@@ -69,6 +69,9 @@ export type Frame = { at: number; id?: string } & (
   | { type: 'authed' | 'ping' }
 );
 
+/** The `error` that is recorded in place of a garbled frame. */
+export const NOT_JSON = 'not JSON';
+
 export interface Connection extends Period {
   client: string;
   replica: string;

@@ -1,6 +1,6 @@
 import type { IncomingMessage } from 'node:http';
 import WebSocket from 'ws';
-import { type Connection, type Frame, now } from '../record.ts';
+import { type Connection, type Frame, NOT_JSON, now } from '../record.ts';
 import { digestsIn } from './data.ts';
 import { transportTo } from './transport.ts';
 
@@ -16,8 +16,16 @@ export interface Stream {
 type Asks = Connection['asks'];
 type Listener = (frame: Frame) => void;
 
+function parseOrNote(text: string) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return { type: 'error', error: NOT_JSON };
+  }
+}
+
 function parseFrame(text: string, id?: string): Frame {
-  const { data: _data, message: _message, ...frame } = JSON.parse(text);
+  const { data: _data, message: _message, ...frame } = parseOrNote(text);
   if (frame.type === 'event') frame.digest = digestsIn(text)[0] ?? 'unreadable';
   return Object.assign(frame, { at: now(), id });
 }
@@ -38,7 +46,11 @@ export function openSocket(
   return {
     closed: new Promise((resolve) => socket.on('close', resolve)),
     asked: new Promise((resolve) => socket.on('open', () => resolve(now()))),
-    setReading: (isReading) => (isReading ? socket.resume() : socket.pause()),
+    setReading: (isReading) => {
+      if (!isReading) socket.pause();
+      // Resuming one that never opened would throw.
+      else if (socket.isPaused) socket.resume();
+    },
     close: () => socket.terminate(),
     send,
   };

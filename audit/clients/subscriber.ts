@@ -8,11 +8,18 @@ import type { Address } from './transport.ts';
 /**
  * A steady reader keeps to one replica. A roaming one leaves every few seconds, stays away, and
  * resumes in another region. A slow one stops reading for long spells. A viewer moves only when it
- * must. A trickling one reads a few KiB at a time. A stalled one stops once it is subscribed.
+ * must. A trickling one reads a few KiB every few seconds, and a sipping one about twice a second.
+ * A stalled one stops once it is subscribed.
  */
-export type Habit = 'steady' | 'roaming' | 'slow' | 'viewer' | 'trickling' | 'stalled';
+export type Habit = 'steady' | 'roaming' | 'slow' | 'viewer' | 'trickling' | 'sipping' | 'stalled';
 
-const SLOW_HABITS: Habit[] = ['slow', 'trickling', 'stalled'];
+const SLOW_HABITS: Habit[] = ['slow', 'trickling', 'sipping', 'stalled'];
+
+/** The least and the most that these rest after an event. */
+const RESTS_MS: Partial<Record<Habit, [number, number]>> = {
+  trickling: [1000, 4000],
+  sipping: [200, 1000],
+};
 
 const LONGEST_ABSENCE_MS = 16_000;
 
@@ -126,13 +133,14 @@ export class Subscriber {
 
   #pausesAfter(frame: Frame, { asks }: Connection): boolean {
     if (this.#isHurrying) return false;
-    if (this.habit === 'trickling') return frame.type === 'event';
+    if (RESTS_MS[this.habit]) return frame.type === 'event';
     return this.habit === 'stalled' && 'epoch' in frame && frame.topic === asks[0]?.topic;
   }
 
   async #behave(connection: Connection, stream: Stream): Promise<void> {
-    while (this.habit === 'trickling' && !connection.until) {
-      await sleep(this.random.between(1000, 4000));
+    const restMs = RESTS_MS[this.habit];
+    while (restMs && !connection.until) {
+      await sleep(this.random.between(...restMs));
       stream.setReading(true);
     }
     while (this.habit === 'roaming' || this.habit === 'slow') {

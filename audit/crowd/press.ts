@@ -63,6 +63,18 @@ export class Press {
     }
   }
 
+  /** Gives each topic so many events of 20 to 45 KB, so that they end anywhere in a write. */
+  async publishAssorted(topics: string[], count: number): Promise<void> {
+    for (const topic of topics) {
+      const wishes = Array.from({ length: count }, (_, n) => ({
+        topic,
+        key: `${n}`,
+        bytes: this.random.between(15_000, 34_000),
+      }));
+      while (wishes.length) await this.#publisher.insist(wishes.splice(0, 10), this.random);
+    }
+  }
+
   /** Gives each topic in turn about a page of events to replay. */
   async publishPages(topics: string[], through: string): Promise<void> {
     for (const topic of topics) {

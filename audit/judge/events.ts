@@ -2,6 +2,7 @@ import {
   answerTo,
   type Connection,
   epochOf,
+  NOT_JSON,
   nodesOf,
   type Read,
   type Run,
@@ -90,6 +91,10 @@ export const EVENT_CHECKS: AnswerCheck[] = [
       for (const { topic, seq, digest, replica } of ledger.sightings) {
         const isSent = ledger.sent.get(digest)?.attempt.topic === topic;
         expect(isSent, () => `${replica} gave data that nobody sent as ${topic} #${seq}`);
+      }
+      for (const connection of ledger.run.connections) {
+        const isGarbled = connection.frames.some((f) => f.type === 'error' && f.error === NOT_JSON);
+        expect(!isGarbled, () => `${nameOf(connection)} got a frame that is not JSON`);
       }
     },
   },

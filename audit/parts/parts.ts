@@ -12,6 +12,7 @@ import { playPeople } from './people.ts';
 import { playPressure } from './pressure.ts';
 import { playRepair } from './repair.ts';
 import { playRestore, RESTORED_HOME } from './restore.ts';
+import { playSpill } from './spill.ts';
 import { playTrees } from './trees.ts';
 import { playUpkeep } from './upkeep.ts';
 import { playValues } from './values.ts';
@@ -115,6 +116,11 @@ export const PARTS = {
     blueprint: { ...USUAL, heapMib: 128, hasTls: true },
     play: playPressure,
   },
+  spill: {
+    settings: settings({ lisbon: 3 }),
+    blueprint: { ...USUAL, heapMib: 128, hasTls: true },
+    play: playSpill,
+  },
   idle: {
     settings: settings({ lisbon: 3 }, 6000),
     blueprint: { ...USUAL, heapMib: 128 },
@@ -153,6 +159,6 @@ export const SCHEDULE: PartName[][][] = [
     ['links', 'gateways', 'idle'],
     ['pressure', 'pressure-tls', 'repair'],
   ],
-  [['crowd'], ['trees'], ['values']],
+  [['crowd'], ['trees'], ['values', 'spill']],
   [['columns']],
 ];

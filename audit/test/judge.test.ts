@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { digestsIn, makeData } from '../clients/data.ts';
 import { CHECKS, judge } from '../judge/judge.ts';
 import { exitCode } from '../judge/report.ts';
-import { note, type ProbedPromise } from '../record.ts';
+import { NOT_JSON, note, type ProbedPromise } from '../record.ts';
 import { crowded } from './crowded.ts';
 import { event, honest, status, subscribed, TOPIC } from './honest.ts';
 import { reloaded } from './reloaded.ts';
@@ -59,6 +59,7 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   },
   intact: {
     'changed bytes': (r) => r.watcher.frames.push({ ...event(26_200, 6), digest: 'junk' }),
+    'a garbled frame': (r) => r.watcher.frames.push({ at: 26_200, type: 'error', error: NOT_JSON }),
   },
   ordered: {
     'a gap': (r) => r.watcher.frames.splice(3, 1),

@@ -9,6 +9,7 @@ import {
   renameSync,
   writeFileSync,
 } from 'node:fs';
+import { readlink } from 'node:fs/promises';
 import { join } from 'node:path';
 import { request } from '../clients/http.ts';
 import { FIRST_PLAIN_PORT } from '../clients/transport.ts';
@@ -55,6 +56,17 @@ export abstract class Node {
 
   file(ending: string): string {
     return join(this.folder, `${this.id}.${ending}`);
+  }
+
+  /** Whether it holds a file of that name open, even one that it has unlinked. */
+  async hasOpen(name: string): Promise<boolean> {
+    if (!this.#process) return false;
+    const folder = `/proc/${this.#process.pid}/fd`;
+    // A descriptor may close while they are listed.
+    const targets = readdirSync(folder).map((fd) => readlink(join(folder, fd)).catch(() => ''));
+    return (await Promise.all(targets)).some((path) =>
+      path.replace(' (deleted)', '').endsWith(`/${name}`),
+    );
   }
 
   start(...options: string[]): void {
