@@ -55,7 +55,7 @@ public final class Disk implements AutoCloseable {
   private static final Duration CHECKPOINT_AT_LEAST_EVERY = Duration.ofSeconds(30);
 
   /** Time to put back a region that was left out of the config file by mistake. */
-  private static final Duration KEEP_UNLISTED = Duration.ofMinutes(4);
+  public static final Duration KEEP_UNLISTED = Duration.ofMinutes(4);
 
   /** What a disk takes from its machine, and so all that the simulator replaces. */
   record Host(

@@ -83,6 +83,11 @@ public final class FileVolume implements Volume, Closeable {
     }
   }
 
+  @Override
+  public List<String> folders() throws IOException {
+    return list().stream().filter(name -> Files.isDirectory(folder.resolve(name))).toList();
+  }
+
   /** Inodes are used again, and not every file system keeps a birth time, so it takes both. */
   @Override
   public String birth(String file) throws IOException {

@@ -13,6 +13,9 @@ public interface Volume {
   /** The names in the folder, sorted. */
   List<String> list() throws IOException;
 
+  /** The names of the folders inside this one, sorted. */
+  List<String> folders() throws IOException;
+
   /** Fails if there is no such file. */
   long size(String file) throws IOException;
 

@@ -51,7 +51,7 @@ public final class Indexes implements AutoCloseable {
   private final SerialExecutor background;
   private final Replayer replayer;
   private final IndexSource topics;
-  private final Volume folder;
+  private final IndexFolders folders;
   private final Workers workers;
   private final Function<LaneId, LaneReader> logs;
   private final Region ownRegion;
@@ -78,7 +78,7 @@ public final class Indexes implements AutoCloseable {
       Runnable wakeCore)
       throws IOException {
     this.limits = limits;
-    this.folder = folder;
+    this.folders = new IndexFolders(folder, workers.nanoTime());
     this.workers = workers;
     this.logs = logs;
     this.ownRegion = ownRegion;
@@ -131,7 +131,7 @@ public final class Indexes implements AutoCloseable {
     sizing = sizing(topology, retention);
     for (var lane : topology.lanes()) {
       if (lanes.containsKey(lane)) continue;
-      var files = folder.folder(lane.home() + "." + lane.number());
+      var files = folders.open(lane);
       var store = new HeadsStore(files, filterBytesLeft);
       boolean isHome = lane.home().equals(ownRegion);
       var laneFiles =
@@ -274,6 +274,7 @@ public final class Indexes implements AutoCloseable {
   }
 
   private void tickAll() {
+    folders.emptyUnusedIfDue(workers.nanoTime());
     boolean maySpill = true;
     for (var lane : lanes.values()) {
       if (!restored.contains(lane)) continue;

@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import lantern.KnownBug;
 import lantern.base.admission.Draft;
+import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.World;
@@ -27,7 +27,6 @@ class RemovedValuesTest {
       World.running(Settings.of(1, 1).withRetention(RETENTION, ofMinutes(1)), 1);
 
   @Test
-  @KnownBug("removed-homes-values-stay")
   void aReplicaThatDiesAsARegionIsRemovedErasesItsKeptValuesOnItsReturn() {
     Machine staying = world.in(0).getFirst();
     Machine leaving = world.in(1).getFirst();
@@ -38,7 +37,8 @@ class RemovedValuesTest {
     assertTrue(filesWithTheValue(staying).stream().anyMatch(file -> file.endsWith(".heads")));
 
     leaving.kill();
-    staying.kill().listing(List.of(staying)).start();
+    staying.kill().ownFile = new ConfigFiles(world).listing(List.of(staying), RETENTION).topology();
+    staying.start();
     world.runFor(ofMinutes(5));
 
     assertEquals(List.of(), filesWithTheValue(staying));

@@ -199,6 +199,17 @@ public final class FaultyVolume implements Volume {
   }
 
   @Override
+  public List<String> folders() {
+    return within(files).keySet().stream()
+        .map(path -> path.substring(prefix.length()))
+        .filter(name -> name.contains("/"))
+        .map(name -> name.substring(0, name.indexOf('/')))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
   public long size(String name) throws IOException {
     return existing(name).length();
   }
