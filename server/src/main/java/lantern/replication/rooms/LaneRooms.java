@@ -42,7 +42,7 @@ final class LaneRooms {
   private static final long MOST_WAIT_NANOS = SECONDS.toNanos(5);
 
   // What they take of the heap, beyond their text. A part pays for a whole room.
-  private static final int PART_BYTES = 512;
+  private static final long PART_BYTES = 512;
   private static final int MEMBER_BYTES = 160;
 
   private static final class Sender {
