@@ -10,7 +10,11 @@ const TOPIC = 'lisbon/example/board';
 const NEWEST_GUEST = 'lisbon/example/newest-guest';
 const PAGE = '<!doctype html><title>Board</title><main></main><script src="/app.js"></script>';
 
-const db = new pg.Pool({ connectionString: DATABASE_URL }).on('error', console.warn);
+// Only a new connection follows a failover, and the pulse would keep an old one for ever.
+const db = new pg.Pool({ connectionString: DATABASE_URL, maxLifetimeSeconds: 10 }).on(
+  'error',
+  console.warn,
+);
 // Tells the relay that the app still uses this database. If that stops, pages say `lagging`.
 setInterval(() => db.query('select lantern_pulse()').catch(console.warn), 3_000);
 

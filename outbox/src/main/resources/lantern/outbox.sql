@@ -205,13 +205,19 @@ begin
   -- The backend says with this that it still uses this database. It runs with its owner's rights, so
   -- it names its tables in full, and serves only those who may edit boards. Its row matches no home:
   -- a table of its own would stand in the way of restoring an earlier dump. No call waits for another.
+  -- Once the relays have left, as after a failover, a call that follows a recorded one fails. A pool then
+  -- drops the connection that its pulse has kept alive. The calls in between still keep the pulse going.
   declare body text := format($$ begin
       if not has_any_column_privilege(
-          coalesce(nullif(current_setting('role'), 'none'), session_user)::name, %L::text, 'update') then
+          coalesce(nullif(current_setting('role'), 'none'), session_user)::name, %1$L::text, 'update') then
         raise insufficient_privilege using message = 'lantern_pulse is for roles that may update boards';
       end if;
+      if (select max(written_at) filter (where strpos(home, '/') = 0) < clock_timestamp() - interval '12 s'
+          and max(written_at) filter (where home = '/pulse') > clock_timestamp() - interval '4 s' from %2$s) then
+        raise 'no outbox relay has written a heartbeat here for 12 s. If the database has moved, connect again';
+      end if;
       if not pg_try_advisory_xact_lock(hashtext('lantern_pulse')) then return; end if;
-      insert into %s as saved (home, topic, generation, identity, stamp, run, beat, written_at)
+      insert into %2$s as saved (home, topic, generation, identity, stamp, run, beat, written_at)
       values ('/pulse', '', 0, '', '', '', 0, clock_timestamp())
       on conflict (home) do update set written_at = excluded.written_at
       where abs(extract(epoch from excluded.written_at - saved.written_at)) > 0.5;

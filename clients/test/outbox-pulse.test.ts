@@ -1,0 +1,54 @@
+// The pulse uses a quiet backend's one connection so often that it is never idle for long.
+
+import { deepEqual } from 'node:assert/strict';
+import { after, before, test } from 'node:test';
+import pg from 'pg';
+import { until } from './cluster.ts';
+import { Rig } from './outbox-rig.ts';
+
+let rig: Rig;
+
+before(async () => {
+  rig = await Rig.start();
+});
+after(() => rig.stop());
+
+/** With room for a second connection, a test's own queries could open it. */
+const quietPool = (connectionString: string) =>
+  new pg.Pool({ connectionString, max: 1 }).on('error', () => {});
+
+const hasFollowed = async (backend: pg.Pool) =>
+  (await backend.query('show port')).rows[0].port === `${rig.postgres.port}`;
+
+test("the manual's backend follows its database's name, even if the relays stay behind", async (t) => {
+  rig.startRelay(t);
+  await rig.heartbeat();
+  const backend = rig.recipe.withPulse(quietPool(await rig.postgres.namedUrl(t)));
+  t.after(() => backend.end());
+  await until('it has connected', () => hasFollowed(backend));
+
+  await rig.postgres.failOver();
+
+  await until('it has left the old primary', () => hasFollowed(backend));
+});
+
+test("a pulse on connections with no lifetime, as in 0.6.0's manual, follows the relays", async (t) => {
+  const topic = 'lisbon/pulse/board';
+  const url = await rig.postgres.namedUrl(t);
+  rig.startRelay(t, { url });
+  await rig.heartbeat();
+  const backend = quietPool(url);
+  const pulse = setInterval(() => backend.query('select lantern_pulse()').catch(() => {}), 3_000);
+  t.after(() => {
+    clearInterval(pulse);
+    return backend.end();
+  });
+  await until('it has connected', () => hasFollowed(backend));
+
+  await rig.postgres.failOver();
+
+  await until('it has left the old primary', () => hasFollowed(backend));
+  await rig.docs.moveCard(backend, topic, 'design', 'done');
+  deepEqual((await rig.fetchBoard(topic)).board, { design: 'done' });
+  await rig.open(t, 'sydney', [topic]);
+});
