@@ -2,7 +2,7 @@ import { reconnectMs } from './backoff.ts';
 import type { Connection } from './connection.ts';
 import { LanternError, notify, refusalOf } from './error.ts';
 import type { EventFrame, HomeState, ResetReason, TopicFrame } from './frames.ts';
-import { eventOf, type Subscriber, type TopicState } from './subscription.ts';
+import { eventOf, type LanternEvent, type Subscriber, type TopicState } from './subscription.ts';
 
 /** `unauthorized` concerns the connection, which mends it with a new token. */
 export const PASSING_ERRORS = new Set(['overloaded', 'not_ready', 'unauthorized']);
@@ -43,6 +43,7 @@ export function stateOf(
 export class Channel {
   /** An earlier epoch than the stream's, after which the topic is known to have had no event. */
   quietSince: string | undefined;
+  lastEvent: LanternEvent | undefined;
   readonly #topic: string;
   readonly #host: Host;
   readonly #subscribers = new Set<Subscriber>();
@@ -187,6 +188,7 @@ export class Channel {
     stream.seq = frame.seq;
     if (frame.seq > stream.head) this.quietSince = undefined;
     this.#cursor = event.cursor;
+    this.lastEvent = event;
     for (const subscriber of this.#subscribers) {
       if (subscriber.cursor !== previous || this.#phase !== 'streaming') continue;
       subscriber.cursor = event.cursor;

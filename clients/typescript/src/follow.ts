@@ -15,6 +15,7 @@ import type {
   Subscription,
   TopicState,
 } from './subscription.ts';
+import { Surface } from './surface.ts';
 
 export interface FollowOptions<T = unknown>
   extends Pick<SubscribeOptions<T>, 'onCaughtUp' | 'onState'> {
@@ -22,7 +23,7 @@ export interface FollowOptions<T = unknown>
    * Fetches and shows a snapshot: at the start, whenever the board is in doubt, and again if it
    * throws or hangs. Return the snapshot, or the `seq` of the last event that it holds, and events
    * go on from exactly there. If you return nothing, the snapshot must be at least as new as
-   * `latest`, and events that it already holds may follow.
+   * `latest`, and events that it already holds may follow. Show nothing once `signal` is aborted.
    */
   load(latest: Position, signal: AbortSignal): Loaded | Promise<Loaded>;
   /** Each event after the snapshot. If it throws or rejects, the board is loaded again. */
@@ -50,6 +51,8 @@ export interface FollowerHost {
   delayMs(topic: string): number | null;
   /** An earlier epoch, after which a topic that is being read is known to have had no event. */
   quietSince(topic: string): string | undefined;
+  /** A topic that is being read, with the last event that its stream has brought. */
+  reading(topic: string): { readonly lastEvent: LanternEvent | undefined } | undefined;
   report(error: LanternError): void;
   forget(follower: Follower): void;
 }
@@ -87,6 +90,7 @@ export class Follower {
   readonly #topic: string;
   readonly #options: FollowOptions;
   readonly #host: FollowerHost;
+  readonly #surface: Surface;
   readonly #loader: Loader;
   readonly #checksums: Checksums;
   #subscription: Subscription | undefined;
@@ -102,9 +106,11 @@ export class Follower {
   #ahead: { readonly epoch: string; readonly seq: number } | undefined;
   /** The last snapshot's generation, while none has had the board since its topic was empty. */
   #lastEmpty: Generation | undefined;
+  #lastEvent: LanternEvent | undefined;
   #failures = 0;
   #refusals = 0;
   #isRefused = false;
+  #isForbidden = false;
   #wantsPreview = true;
   #closed = false;
 
@@ -113,10 +119,11 @@ export class Follower {
     this.#options = options;
     this.#host = host;
     this.#checksums = new Checksums(options.checksumOf?.bind(options));
-    this.#loader = new Loader(
-      (latest, signal) => options.load(latest, signal),
-      () => this.#startOver(),
-    );
+    this.#surface = new Surface(() => {
+      this.#wantsPreview = !this.#isForbidden;
+      this.#startOver();
+    });
+    this.#loader = new Loader((latest, signal) => options.load(latest, signal), this.#surface);
     this.#findLatest();
   }
 
@@ -125,6 +132,7 @@ export class Follower {
     this.#leave();
     this.#landmark?.close();
     this.#loader.close();
+    this.#surface.close();
     this.#host.forget(this);
   }
 
@@ -169,6 +177,7 @@ export class Follower {
     const quietSince = this.#host.quietSince(this.#topic);
     const step = this.#leave();
     const askedAt = now();
+    this.#isForbidden = false;
     try {
       const snapshot = await this.#loader.load(latest);
       this.#wantsPreview = false;
@@ -298,16 +307,18 @@ export class Follower {
     };
     const verify = () => {
       // A handler that awaits may finish after later events have come. The last one speaks for all.
-      if (step !== this.#step || this.cursor !== event.cursor) return;
-      if (this.#checksums.acceptsEvent(event.data)) return;
+      const last = this.#lastEvent ?? event;
+      if (step !== this.#step || (last !== event && this.#surface.hasHandlers)) return;
+      if (this.#checksums.acceptsEvent(last.data)) return;
       this.#startOver();
-      const message = `${this.#topic}: the board does not match the checksum of event ${event.seq}`;
+      const message = `${this.#topic}: the board does not match the checksum of event ${last.seq}`;
       this.#host.report(new LanternError('bad_checksum', message));
     };
     this.cursor = event.cursor;
+    this.#lastEvent = event;
     try {
-      const result = this.#options.onEvent(event);
-      if (result instanceof Promise) result.then(verify).catch(lost);
+      const handled = this.#surface.handle(() => this.#options.onEvent(event));
+      if (handled) handled.then(verify).catch(lost);
       else verify();
     } catch (error) {
       lost(error);
@@ -334,6 +345,7 @@ export class Follower {
       if (error.code === 'forbidden') {
         // No preview may bring back a board that this user must not see.
         this.#wantsPreview = false;
+        this.#isForbidden = true;
         this.#loader.abort();
       }
       const refusals = this.#refusals++;

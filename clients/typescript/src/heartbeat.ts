@@ -33,6 +33,7 @@ interface Beat {
 interface Source {
   readonly subscribe: Subscribe;
   delayMs(topic: string): number | null;
+  reading(topic: string): { readonly lastEvent: LanternEvent | undefined } | undefined;
 }
 
 interface Listener {
@@ -72,6 +73,8 @@ export class Heartbeats {
   #successor: Subscription | undefined;
   /** A later heartbeat of the snapshot's run has come. Losing the snapshot would lose that too. */
   #confirmed = false;
+  /** It has caught up with the heartbeats, and has taken the word of the latest. */
+  #hasBegun = false;
 
   constructor(
     board: string,
@@ -89,6 +92,9 @@ export class Heartbeats {
     else this.#heard(plus(askedAt, -snapshot.ageMs));
     const snapshotsWord = this.#heardAt;
     this.#subscription = source.subscribe(snapshot.topic, {
+      // Going back in a stream that other boards share would interrupt them.
+      last: source.reading(snapshot.topic) ? 0 : 1,
+      onCaughtUp: ({ cursor }) => this.#begin(cursor),
       onEvent: (event) => this.#receive(event as LanternEvent<Beat>),
       onReset() {}, // The next heartbeat says all that the missed ones did.
       onState: (state) => {
@@ -103,7 +109,9 @@ export class Heartbeats {
   }
 
   get state(): TopicState {
-    return this.#state === 'live' && this.lagMs !== 0 ? 'lagging' : this.#state;
+    if (this.#state !== 'live') return this.#state;
+    if (!this.#hasBegun) return 'catching_up';
+    return this.lagMs === 0 ? 'live' : 'lagging';
   }
 
   close(): void {
@@ -141,7 +149,26 @@ export class Heartbeats {
     this.lagMs = null;
   }
 
+  /**
+   * A snapshot tells how old the latest heartbeat is, but only that heartbeat tells whether the
+   * board's rows are late. It may be older than the snapshot, so it casts no doubt on that.
+   */
+  #begin(cursor: string): void {
+    if (this.#hasBegun) return;
+    this.#hasBegun = true;
+    const { topic, run } = this.#snapshot;
+    const latest = this.#source.reading(topic)?.lastEvent as LanternEvent<Beat> | undefined;
+    const speaks = latest?.cursor === cursor && latest.data?.run === run;
+    if (this.lagMs === 0) this.lagMs = speaks ? this.#lagIn(latest.data) : null;
+    this.#listener.changed();
+  }
+
+  #lagIn({ late, lag_ms }: Beat): number | null {
+    return (late?.includes(this.#boardHash) ?? true) ? lag_ms : 0;
+  }
+
   #receive({ seq, data }: LanternEvent<Beat>): void {
+    if (!this.#hasBegun) return;
     this.#awaitSilence();
     const newGeneration = data.generation !== this.#snapshot.number;
     const { run, runIfRecent, beat } = this.#snapshot;
@@ -155,7 +182,7 @@ export class Heartbeats {
     // A replayed heartbeat may be of any age, and one that waited behind a cut is as old as that.
     const delayMs = this.#source.delayMs(this.#snapshot.topic);
     if (this.#state === 'catching_up' || delayMs === null) return;
-    this.lagMs = (data.late?.includes(this.#boardHash) ?? true) ? data.lag_ms : 0;
+    this.lagMs = this.#lagIn(data);
     this.#heard(plus(now(), -delayMs));
     this.#listener.changed();
   }

@@ -90,6 +90,7 @@ export class Lantern {
       subscribe: (topic, inner) => this.#read(topic, inner),
       delayMs: (topic) => this.#delayMs(homeOf(topic)),
       quietSince: (topic) => this.#channels.get(topic)?.quietSince,
+      reading: (topic) => this.#channels.get(topic),
       forget: (follower) => this.#followers.delete(follower),
       report: this.#report,
     };

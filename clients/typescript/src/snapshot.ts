@@ -1,5 +1,6 @@
 import { type Generation, parseGeneration } from './heartbeat.ts';
 import type { Position } from './subscription.ts';
+import type { Surface } from './surface.ts';
 
 /** Where a snapshot stands. */
 export interface Snapshot {
@@ -29,23 +30,19 @@ export interface Checked {
 const FIRST_TIMEOUT_MS = 10_000;
 const LONGEST_TIMEOUT_MS = 160_000;
 
-/**
- * Calls the application's `load`, one call at a time, and checks what it returns. A call shows its
- * snapshot by itself, so one that finishes after it was given up may have replaced a newer one.
- */
+/** Calls the application's `load`, after its earlier calls and handlers, and checks the result. */
 export class Loader {
   readonly #load: Load;
-  readonly #overwritten: () => void;
+  readonly #surface: Surface;
   #queue: Promise<unknown> = Promise.resolve();
   #running: AbortController | undefined;
   #timeoutMs = FIRST_TIMEOUT_MS;
-  #lateCalls = 0;
   #returnsSeq = false;
   #closed = false;
 
-  constructor(load: Load, overwritten: () => void) {
+  constructor(load: Load, surface: Surface) {
     this.#load = load;
-    this.#overwritten = overwritten;
+    this.#surface = surface;
   }
 
   load(latest: Position): Promise<Checked> {
@@ -67,8 +64,10 @@ export class Loader {
     if (this.#closed) throw new Error('the subscription is closed');
     const running = new AbortController();
     const { signal } = running;
-    const lateCalls = this.#lateCalls;
     this.#running = running;
+    if (this.#surface.hasHandlers) await this.#surface.settle();
+    if (signal.aborted) throw new Error('the board is closed or forbidden');
+    const endedLate = this.#surface.beginCall();
     let reason: Error | undefined; // In older releases of React Native, a signal keeps none.
     const timer = setTimeout(() => {
       reason = new Error(`it took over ${this.#timeoutMs / 1000} s`);
@@ -79,11 +78,10 @@ export class Loader {
       const loaded = await new Promise<Loaded>((resolve, reject) => {
         signal.addEventListener('abort', () => reject(reason ?? signal.reason));
         Promise.resolve(this.#load(latest, signal)).then((value) => {
-          if (signal.aborted) this.#finishedLate();
+          if (signal.aborted) endedLate();
           resolve(value);
         }, reject);
       });
-      if (lateCalls !== this.#lateCalls) throw new Error('an earlier call finished meanwhile');
       // A loader that has named a number before has now read an error's body for a snapshot.
       if (loaded == null && !this.#returnsSeq) return { seq: latest.seq };
       this.#returnsSeq = true;
@@ -93,11 +91,6 @@ export class Loader {
       clearTimeout(timer);
       this.#running = undefined;
     }
-  }
-
-  #finishedLate(): void {
-    this.#lateCalls++;
-    if (!this.#running && !this.#closed) this.#overwritten();
   }
 }
 

@@ -8,16 +8,24 @@ const BEATS = 'lisbon/_outbox/app';
 /** `"lisbon/board".hashCode()` in Java. */
 const HASH = -347339966;
 
-/** Lantern has the topic up to `head`, and heartbeats up to 10. */
-async function open(t: TestContext, seq: number, changes: object = {}, head = 5) {
+/** Lantern has the topic up to `head`, and heartbeats up to 10, unless `latest` has expired. */
+async function open(
+  t: TestContext,
+  seq: number,
+  changes: object = {},
+  head = 5,
+  latest: object | null = {},
+) {
   const { lantern, accepted, pass, idle, seen, handlers } = scene(t);
   const generation = { topic: BEATS, number: 0, run: 'a', beat: 10, ageMs: 0, ...changes };
   const page = { state: '', lagMs: 0 as number | null };
+  const states: string[] = [];
+  const load = () => ({ seq, generation: JSON.stringify(generation) });
   lantern.follow(TOPIC, {
-    load: () => ({ seq, generation: JSON.stringify(generation) }),
+    load,
     onEvent: handlers.onEvent,
     onReset: ({ reason }) => seen.push(reason),
-    onState: (state) => Object.assign(page, { state }),
+    onState: (state) => states.push(Object.assign(page, { state }).state),
     onLag: (lagMs) => Object.assign(page, { lagMs }),
   });
   const socket = await accepted();
@@ -25,18 +33,52 @@ async function open(t: TestContext, seq: number, changes: object = {}, head = 5)
   socket.say(subscribed(head), live, UNSUBSCRIBED);
   socket.requests();
   await pass();
-  const [asked] = socket.requests();
+  const [asked, askedForBeats] = socket.requests();
+  let last = askedForBeats?.last && latest ? 9 : 10;
   socket.say(subscribed(Number(asked?.cursor?.slice(2)), head), {
-    ...subscribed(10),
+    ...subscribed(last, 10),
     topic: BEATS,
   });
   socket.say(live);
-  let last = 10;
   const beat = (changes: object = {}) => {
     const data = { generation: generation.number, run: 'a', lag_ms: 0, late: [], ...changes };
     socket.say({ ...event(++last), topic: BEATS, data });
   };
-  return { socket, idle, seen, page, asked, beat };
+  if (latest && last < 10) beat(latest);
+  return { lantern, socket, idle, seen, page, states, asked, beat, load };
+}
+
+for (const [what, latest, lagMs] of [
+  ['says that its rows are late', { lag_ms: 7_000, late: [HASH] }, 7_000],
+  ['says that the pulse has stopped', { lag_ms: null, late: undefined }, null],
+  ['is of an earlier generation', { generation: -1, run: 'earlier' }, null],
+  ['has expired', null, null],
+] as const) {
+  test(`a new page is not live, even for a moment, if the latest heartbeat ${what}`, async (t) => {
+    const { page, states, seen, beat } = await open(t, 5, {}, 5, latest);
+    deepEqual([states, page.lagMs], [['catching_up', 'lagging'], lagMs]);
+    beat();
+    deepEqual([page, seen], [{ state: 'live', lagMs: 0 }, []]);
+  });
+}
+
+for (const [lag_ms, state] of [
+  [0, 'live'],
+  [7_000, 'lagging'],
+] as const) {
+  test(`a second board is ${state} by the heartbeat that the first has, and does not disturb it`, async (t) => {
+    const { lantern, socket, idle, states, load } = await open(t, 5, {}, 5, {
+      lag_ms,
+      late: [HASH],
+    });
+    const second: string[] = [];
+    lantern.follow(TOPIC, { load, onEvent() {}, onState: (state) => second.push(state) });
+    await idle(socket, 1);
+    deepEqual(
+      [states, second, socket.requests()],
+      [['catching_up', state], ['catching_up', state], []],
+    );
+  });
 }
 
 test('lags while heartbeats are missing, or say that its own rows are late', async (t) => {

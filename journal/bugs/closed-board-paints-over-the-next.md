@@ -1,0 +1,15 @@
+# A closed board's snapshot was drawn over the next user's board
+
+**Found by** a model that was testing the manual's recipes in Chromium. Ann signed out while her snapshot was on its way. It came after Bob's, and his page said `live` and showed her board.
+
+**Cause.** The manual's `openBoard` drew after its `await`, and never looked at its signal. The library loaded again after a late `load`, but only for a board that was still open.
+
+**Fix.** The recipe checks its signal, and so draws nothing. For copies of the old recipe, `Surface` knows the open boards of every client on the page. When a closed board's `load` returns, or its `onEvent` ends, each board that was opened during that call stops saying `live` and loads again.
+
+**Not chosen.** Reloading every open board. A server that follows a thousand would reload them all whenever it closed a busy one.
+
+**Tests.** `late-work.test.ts`, in `clients/test` for Chromium, and in `clients/typescript/test`.
+
+**What the library cannot do.** It cannot stop the application's code from drawing. With the old recipe, Ann's board still shows until Bob's has loaded again, and stays if no board is open. Only the recipe's new line prevents that. A late `load` that throws is taken to have drawn nothing.
+
+**Cost.** One more load for each board that was opened during such a call, even if it draws elsewhere.
