@@ -40,6 +40,9 @@ final class Rollbacks {
         strike(world, world.any(List.of(Disaster.values())));
         seals.requireAllExchanged();
       }
+      goBackBriefly(world);
+      seals.requireAllExchanged();
+      world.runFor(Duration.ofSeconds(3)).sealJudge.requireThatLanesEndedTogether();
       return world.counts;
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage() + "; " + settings, e);
@@ -66,6 +69,16 @@ final class Rollbacks {
       }
     }
     world.settle().runFor(upTo(20, world));
+  }
+
+  /** So that a seal can have entries from both sides of the snapshots. */
+  private static void goBackBriefly(World world) {
+    world.runFor(upTo(5, world));
+    var snapshots = world.machines.stream().map(Machine::snapshot).toList();
+    world.runFor(upTo(2, world).plusSeconds(1));
+    world.gateways.forEach(gateway -> gateway.kill(true));
+    world.machines.forEach(it -> it.cutPower().restoreBlocks(snapshots.get(it.number)));
+    world.settle();
   }
 
   private static Duration upTo(int seconds, World world) {

@@ -11,6 +11,9 @@ public final class SealBearer {
   /** Null until it has been given one. */
   public Seal seal;
 
+  /** Its token's user, or null if auth is off. */
+  public String user;
+
   private final World world;
   private final Region home;
   private int exchanges;
@@ -28,7 +31,7 @@ public final class SealBearer {
         () -> {
           var desk = process.seals();
           var shown = desk.read(seal == null ? home.name() : seal.text()).getFirst();
-          desk.exchange(shown, null).ifPresent(this::take);
+          desk.exchange(shown, user).ifPresent(this::take);
         });
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
 import lantern.base.seal.Seal;
 import lantern.base.seal.SealedEntry;
@@ -53,6 +54,16 @@ final class SealJudge {
         world.count("epochs ended by a witness");
       }
     }
+  }
+
+  /** For worlds in which only whole homes go back. */
+  void requireThatLanesEndedTogether() {
+    var counts = new HashMap<Region, Integer>();
+    epochs.forEach(
+        (lane, had) ->
+            require(
+                counts.computeIfAbsent(lane.home(), _ -> had.size()) == had.size(),
+                "a witnessed rollback ends every lane's epoch"));
   }
 
   /** The epoch has lost an entry, or has come back after a later one began. */

@@ -3,11 +3,8 @@ package lantern.base.seal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Epoch;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +21,7 @@ public final class HomeSeals {
   /** A home seals a new entry of each lane every 2 s, and this pace seldom misses one. */
   private static final long ASK_EVERY_NANOS = MILLISECONDS.toNanos(800);
 
-  private static final int MAX_WAITING = 1024;
   private static final int REMEMBERED_TEXTS = 256;
-
-  /** A place in one peer's questions. */
-  private record Slot(Object peer, int index) {}
 
   private final Region home;
 
@@ -36,13 +29,12 @@ public final class HomeSeals {
   private final NewestSet<SealedEntry> held = new NewestSet<>(REMEMBERED_ENTRIES);
 
   /** Other seals, whole, since the entries of a forged one say nothing. */
-  private final NewestSet<Long> cleared = new NewestSet<>(MAX_WAITING);
+  private final NewestSet<Long> cleared = new NewestSet<>(WaitingSeals.MAX_HOLDERS);
 
   /** Of cleared seals. A storm brings the same few, which then need no decoding. */
   private final NewestSet<String> clearedTexts = new NewestSet<>(REMEMBERED_TEXTS);
 
-  /** One for each holder, so that a user who floods it with forgeries keeps no witness out. */
-  private final SequencedMap<Object, Seal> waiting = new LinkedHashMap<>();
+  private final WaitingSeals waiting = new WaitingSeals();
 
   private @Nullable Seal newest;
   private boolean isWanted;
@@ -54,14 +46,14 @@ public final class HomeSeals {
 
   /**
    * The seal to give in place of the one shown. Empty if there is none yet, or the one shown has
-   * yet to be cleared. It is then passed on towards the home, and should be shown again.
+   * yet to be cleared. It is then passed on towards the home until it is cleared.
    *
    * @param holder whose turn it takes, or null if callers are not told apart
    */
   public synchronized Optional<Seal> exchange(@Nullable Seal shown, @Nullable Object holder) {
     isWanted = true;
     if (shown == null || isCleared(shown)) return Optional.ofNullable(newest);
-    if (waiting.size() < MAX_WAITING) waiting.putIfAbsent(holder == null ? shown : holder, shown);
+    waiting.add(shown, holder == null ? shown : holder);
     return Optional.empty();
   }
 
@@ -74,12 +66,11 @@ public final class HomeSeals {
     return null;
   }
 
-  /** Treats a peer as so many clients. */
+  /** Treats a peer as one holder of many seals. */
   synchronized Optional<SealAnswer> answer(SealQuestion question, Object peer) {
     var digests = new ArrayList<Long>();
-    for (int i = 0; i < question.seals().size(); i++) {
-      var seal = question.seals().get(i);
-      if (exchange(seal, new Slot(peer, i)).isPresent()) digests.add(seal.digest());
+    for (var seal : question.seals()) {
+      if (exchange(seal, peer).isPresent()) digests.add(seal.digest());
     }
     return exchange(null, peer).map(seal -> new SealAnswer(seal, digests));
   }
@@ -92,13 +83,19 @@ public final class HomeSeals {
   /** Its own seal comes first. */
   public synchronized SealQuestion ask(long nowNanos) {
     askAtNanos = nowNanos + ASK_EVERY_NANOS;
-    var seals = new LinkedHashSet<Seal>();
+    var seals = new ArrayList<Seal>();
     if (newest != null) seals.add(newest);
-    while (seals.size() < SealQuestion.MAX_SEALS && !waiting.isEmpty()) {
-      var next = waiting.pollFirstEntry().getValue();
-      if (!isCleared(next)) seals.add(next);
-    }
+    seals.addAll(firstUncleared(SealQuestion.MAX_SEALS - seals.size()));
     return new SealQuestion(home, List.copyOf(seals));
+  }
+
+  private List<Seal> firstUncleared(int count) {
+    while (true) {
+      var first = waiting.first(count);
+      var done = first.stream().filter(this::isCleared).toList();
+      if (done.isEmpty()) return first;
+      done.forEach(waiting::remove);
+    }
   }
 
   public synchronized void take(SealAnswer answer) {

@@ -7,7 +7,7 @@ import lantern.base.peer.WireWriter;
 
 /**
  * From one process to the next on the way to a home: asks for its newest seal, and which of these
- * that one may replace. It may be lost, or go unanswered, since their holders show them again.
+ * that one may replace. It may be lost, or go unanswered, since the next one repeats it.
  */
 public record SealQuestion(Region home, List<Seal> seals) {
   public static final int MAX_SEALS = 32;

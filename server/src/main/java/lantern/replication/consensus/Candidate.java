@@ -180,6 +180,8 @@ final class Candidate implements Role {
     var epoch = recoveredEpoch();
     var before = last.position() > 0 ? group.configuration() : group.host.formation.seedOfNewLane();
     var configuration = recovered(before).branching(last, group.term(), epoch);
+    boolean isWitnessed = last.position() > 0 && !epoch.equals(last.epoch()) && !areMostSuspect();
+    if (isWitnessed) configuration = configuration.afterRollback();
     Leader.recover(group, configuration, epoch, nowNanos);
   }
 

@@ -33,6 +33,9 @@ import lantern.replication.history.Lineage;
  *     them can miss that.
  * @param changes how often a voter has been added or removed.
  * @param sealKey only the first lane has one. It goes back with any snapshot, and stays the same.
+ * @param rollbacks how many of the home's witnessed rollbacks this lane has left behind in an
+ *     earlier epoch. The lanes share their disks, so one that counts fewer than another may have
+ *     gone back too, and ends its epoch.
  */
 record Configuration(
     SortedMap<ReplicaId, Voter> voters,
@@ -41,7 +44,8 @@ record Configuration(
     List<ReplicaId> removed,
     long changes,
     LoggedLevel level,
-    SealKey sealKey) {
+    SealKey sealKey,
+    long rollbacks) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
    *     because no earlier incarnation needs ruling out: every replica took part in the election,
@@ -60,7 +64,7 @@ record Configuration(
     var voters = new TreeMap<ReplicaId, Voter>();
     ids.forEach(id -> voters.put(id, Voter.VACANT));
     return new Configuration(
-        voters, List.of(), root, List.of(), 0, LoggedLevel.OF_EMPTY_LOG, SealKey.NONE);
+        voters, List.of(), root, List.of(), 0, LoggedLevel.OF_EMPTY_LOG, SealKey.NONE, 0);
   }
 
   /** Earlier releases wrote fewer of the parts that follow the voters. */
@@ -73,7 +77,9 @@ record Configuration(
     long changes = in.hasMore() ? in.count() : 0;
     var level = in.hasMore() ? LoggedLevel.read(in) : LoggedLevel.BASE;
     var sealKey = in.hasMore() ? SealKey.read(in) : SealKey.NONE;
-    return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
+    long rollbacks = in.hasMore() ? in.count() : 0;
+    return new Configuration(
+        voters, absences, lineage, removed, changes, level, sealKey, rollbacks);
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
@@ -95,7 +101,8 @@ record Configuration(
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
     out.packed(removed, id -> out.text(id.name())).number(changes);
     level.write(out);
-    if (!sealKey.equals(SealKey.NONE)) sealKey.write(out);
+    if (rollbacks > 0) sealKey.write(out).number(rollbacks);
+    else if (!sealKey.equals(SealKey.NONE)) sealKey.write(out);
     return out.toBytes();
   }
 
@@ -143,7 +150,14 @@ record Configuration(
     changed.put(id, voter);
     var former = removed.stream().filter(it -> !it.equals(id)).toList();
     return new Configuration(
-        changed, absences, lineage, former, has(id) ? changes : changes + 1, level, sealKey);
+        changed,
+        absences,
+        lineage,
+        former,
+        has(id) ? changes : changes + 1,
+        level,
+        sealKey,
+        rollbacks);
   }
 
   /**
@@ -153,24 +167,45 @@ record Configuration(
     var changed = new TreeMap<>(voters);
     changed.remove(id);
     var former = Stream.concat(removed.stream().filter(isListed), Stream.of(id)).toList();
-    return new Configuration(changed, absences, lineage, former, changes + 1, level, sealKey);
+    return new Configuration(
+        changed, absences, lineage, former, changes + 1, level, sealKey, rollbacks);
   }
 
   Configuration with(List<Absence> absences) {
-    return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
+    return new Configuration(
+        voters, absences, lineage, removed, changes, level, sealKey, rollbacks);
   }
 
   Configuration with(LoggedLevel level) {
-    return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
+    return new Configuration(
+        voters, absences, lineage, removed, changes, level, sealKey, rollbacks);
   }
 
   Configuration with(SealKey sealKey) {
-    return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
+    return new Configuration(
+        voters, absences, lineage, removed, changes, level, sealKey, rollbacks);
+  }
+
+  Configuration withRollbacksAtLeast(long count) {
+    return new Configuration(
+        voters, absences, lineage, removed, changes, level, sealKey, Math.max(rollbacks, count));
+  }
+
+  /** For the first entry of an epoch that a witness has caused. */
+  Configuration afterRollback() {
+    return withRollbacksAtLeast(rollbacks + 1);
   }
 
   /** For the first entry of a recovery or of a new epoch, which follows {@code last}. */
   Configuration branching(Entry last, long term, Epoch epoch) {
     return new Configuration(
-        voters, absences, lineage.branching(last, term, epoch), removed, changes, level, sealKey);
+        voters,
+        absences,
+        lineage.branching(last, term, epoch),
+        removed,
+        changes,
+        level,
+        sealKey,
+        rollbacks);
   }
 }

@@ -123,6 +123,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       host.health.setLanesLed(
           (int) groups.stream().filter(it -> it.asLeader().isPresent()).count());
       host.lanesSent = (int) groups.stream().filter(it -> it.sendsEntries(nowNanos)).count();
+      host.rollbacks = committedRollbacks(nowNanos);
       if (nowNanos >= vouchedUntilNanos) host.gone = List.of();
       if (groups.stream().anyMatch(group -> group.mayNeedRecovery(nowNanos))) {
         host.witnesses.ask(nowNanos);
@@ -137,6 +138,15 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       notary.tick(nowNanos);
     }
     for (var group : groups) group.advance(nowNanos);
+  }
+
+  /** A copy with no leader may be of another history, such as a drill's. */
+  private long committedRollbacks(long nowNanos) {
+    return groups.stream()
+        .filter(it -> it.isConfigurationCommitted() && it.role().leader(nowNanos) != null)
+        .mapToLong(it -> it.configuration().rollbacks())
+        .max()
+        .orElse(0);
   }
 
   @Override

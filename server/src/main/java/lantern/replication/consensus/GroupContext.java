@@ -38,6 +38,9 @@ final class GroupContext {
   /** How many lanes it leads or passes on. Leaders choose the forwarders that have fewest. */
   int lanesSent;
 
+  /** The most rollbacks that any lane with a leader has committed. See {@link Configuration}. */
+  long rollbacks;
+
   /** The replicas that an operator has declared gone for good. */
   List<ReplicaId> gone = List.of();
 

@@ -140,13 +140,14 @@ final class Leader implements Role, Appender {
     commit(nowNanos);
     if (nowNanos >= reviewAtNanos) review(nowNanos);
     if (!group.role().equals(this) || !mayWrite()) return;
-    if (disputes.isUpheld()) {
+    if (disputes.isUpheld() || group.configuration().rollbacks() < host.rollbacks) {
       LOG.log(
           System.Logger.Level.WARNING,
-          "lane {0} lost history that others hold; it starts a new epoch",
+          "the home of lane {0} lost history that others hold; it starts a new epoch",
           group.lane.id());
       var epoch = host.drawEpoch();
-      reconfigure(group.configuration().branching(written, group.term(), epoch), epoch, nowNanos);
+      var next = group.configuration().afterRollback().branching(written, group.term(), epoch);
+      reconfigure(next, epoch, nowNanos);
     } else {
       reviewedConfiguration(nowNanos)
           .or(this::withSealKey)
@@ -322,8 +323,9 @@ final class Leader implements Role, Appender {
   }
 
   private void reconfigure(Configuration configuration, Epoch epoch, long nowNanos) {
-    byte[] body = configuration.with(configuration.level().updated(host.levels)).encode();
-    append(Entry.Kind.CONFIGURATION, epoch, 0, body, nowNanos);
+    var next = configuration.with(configuration.level().updated(host.levels));
+    if (!epoch.equals(written.epoch())) next = next.withRollbacksAtLeast(host.rollbacks);
+    append(Entry.Kind.CONFIGURATION, epoch, 0, next.encode(), nowNanos);
   }
 
   private Entry append(Entry.Kind kind, Epoch epoch, int eventCount, byte[] body, long nowNanos) {

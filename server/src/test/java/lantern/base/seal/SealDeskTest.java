@@ -129,17 +129,53 @@ class SealDeskTest {
     IntStream.range(100, 10_000).forEach(position -> home.exchange(at(1, position), "mallory"));
     home.exchange(at(1, 5), "ann");
 
-    assertEquals(List.of(at(1, 100), at(1, 5)), home.ask(0).seals());
+    assertEquals(List.of(at(1, 100), at(1, 5)), home.ask(0).seals().subList(0, 2));
+  }
+
+  @Test
+  void norDoMoreSuchUsersThanAQuestionHolds() {
+    IntStream.range(100, 10_000).forEach(i -> home.exchange(at(1, i), "mallory" + i % 40));
+    home.exchange(at(1, 5), "ann");
+
+    askAndClear();
+
+    assertTrue(askAndClear().contains(at(1, 5)));
+  }
+
+  @Test
+  void everySealOfAFleetWithOneTokenIsAskedAboutUntilItIsCleared() {
+    var fleet = IntStream.range(100, 120).mapToObj(position -> at(1, position)).toList();
+    fleet.forEach(seal -> home.exchange(seal, "backend"));
+
+    assertEquals(fleet, home.ask(0).seals());
+    assertEquals(fleet, askAndClear());
+    assertEquals(List.of(), askAndClear());
+  }
+
+  @Test
+  void aSealThatManyShowTakesOnePlace() {
+    IntStream.range(0, 10_000).forEach(i -> home.exchange(at(1, 4), "user" + i));
+    home.exchange(at(1, 5), "ann");
+
+    assertEquals(List.of(at(1, 4), at(1, 5)), home.ask(0).seals());
   }
 
   @Test
   void aCrowdWithUnknownSealsIsPassedOnInSmallPartsAndMostOfItMustComeAgain() {
     IntStream.range(0, 10_000).forEach(i -> home.exchange(at(1, i), "user" + i));
 
-    var sizes = IntStream.range(0, 100).map(_ -> home.ask(0).seals().size()).summaryStatistics();
+    var sizes = IntStream.range(0, 100).map(_ -> askAndClear().size()).summaryStatistics();
 
     assertEquals(SealQuestion.MAX_SEALS, sizes.getMax());
     assertEquals(1024, sizes.getSum());
+  }
+
+  /** Gives the seals that were waiting. */
+  private List<Seal> askAndClear() {
+    var own = at(1, 1_000_000);
+    var asked = home.ask(0).seals();
+    home.take(new SealAnswer(own, asked.stream().map(Seal::digest).toList()));
+    return asked.stream().filter(seal -> !seal.equals(own)).toList();
   }
 
   /** As when the home clears the desk's own seal. */
