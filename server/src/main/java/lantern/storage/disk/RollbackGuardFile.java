@@ -72,9 +72,6 @@ final class RollbackGuardFile implements RollbackGuard {
 
   private volatile boolean isClosed;
 
-  /** The writer has just written, and will look again soon with no waking. */
-  private volatile boolean isResting;
-
   /** It takes the output over. */
   RollbackGuardFile(
       Output output,
@@ -179,7 +176,7 @@ final class RollbackGuardFile implements RollbackGuard {
   public synchronized void set(History history, Reading reading) {
     own.put(history, reading);
     if (own.size() > KEPT) own.pollFirstEntry();
-    if (!isResting) LockSupport.unpark(writer);
+    LockSupport.unpark(writer);
   }
 
   @Override
@@ -216,20 +213,18 @@ final class RollbackGuardFile implements RollbackGuard {
       long syncAtNanos = System.nanoTime();
       for (boolean isLast = false; !isLast; ) {
         isLast = isClosed;
-        isResting = false;
         ByteBuffer next = encode();
         boolean sync = isLast || System.nanoTime() - syncAtNanos >= 0;
         if (!next.equals(sync ? synced : written)
             && health.attempt(
                 "write the rollback guard", () -> output.write(next.duplicate(), sync))) {
           written = next;
-          isResting = true;
           if (sync) {
             synced = next;
             syncAtNanos = System.nanoTime() + syncEveryNanos;
           }
         }
-        if (!isLast) LockSupport.parkNanos(syncEveryNanos / (isResting ? 100 : 10));
+        if (!isLast) LockSupport.parkNanos(syncEveryNanos / 10);
       }
     } catch (IOException failure) {
       DiskHealth.LOG.log(DEBUG, "Cannot close the rollback guard", failure);

@@ -19,7 +19,20 @@ class RollbackGuardFileTest {
   private static final RollbackGuard.History HISTORY = new RollbackGuard.History(0, new Epoch(1));
 
   private final AtomicInteger failuresLeft = new AtomicInteger();
+  private final BlockingQueue<ByteBuffer> written = new LinkedBlockingQueue<>();
   private final BlockingQueue<ByteBuffer> synced = new LinkedBlockingQueue<>();
+
+  /** No timer of the guard's runs out meanwhile, so only the reading itself can wake it. */
+  @Test
+  void eachReadingIsWrittenWithNoRestAfterTheLast() throws InterruptedException {
+    try (var rollbackGuard = open(Duration.ofDays(1))) {
+      for (int position = 1; position <= 100; position++) {
+        rollbackGuard.set(HISTORY, new RollbackGuard.Reading(position, 1, 1));
+
+        assertNotNull(written.poll(60, SECONDS));
+      }
+    }
+  }
 
   @Test
   void afterWritesThatFailed() throws InterruptedException {
@@ -79,6 +92,7 @@ class RollbackGuardFileTest {
           @Override
           public void write(ByteBuffer readings, boolean sync) throws IOException {
             if (failuresLeft.getAndDecrement() > 0) throw new IOException("No space left");
+            written.add(readings);
             if (sync) synced.add(readings);
           }
 
