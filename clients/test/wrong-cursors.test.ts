@@ -53,8 +53,14 @@ test('a cursor from the future is reset, though its client already follows the t
   deepEqual(second, ['unknown_cursor']);
 });
 
-test('wherever a stream is cut, only a reader that takes an id before its event ends can miss one', async () => {
-  const topic = 'lisbon/cut';
+const lastId = (text: string) => [...text.matchAll(/^id: ?(.*)\n/gm)].at(-1)?.[1] ?? '0';
+const delivered = (text: string) => text.split('\n\n').slice(0, -1).join('\n');
+
+/**
+ * The cuts after which a reader that resumes by this rule has not had each event once. They are
+ * counted from the blank line that ends the first event.
+ */
+async function badCuts(topic: string, resumeFrom: (text: string) => string) {
   const publisher = new Publisher({ addresses });
   for (const data of ['first', 'last']) await publisher.publish(topic, data);
   const readFrom = async (cursor: string) => {
@@ -67,22 +73,31 @@ test('wherever a stream is cut, only a reader that takes an id before its event 
     }
     return text;
   };
-  // As version 2 of the npm package `eventsource` reads it.
-  const lastId = (text: string) => [...text.matchAll(/^id: ?(.*)\n/gm)].at(-1)?.[1] ?? '0';
-  const delivered = (text: string) => text.split('\n\n').slice(0, -1).join('\n');
-
   const whole = await readFrom('0');
-  /** The cuts after which a reader that resumes by this rule has not had each event once. */
-  async function badCuts(resumeFrom: (text: string) => string) {
-    const cuts: number[] = [];
-    for (let cut = whole.indexOf('"first"'); cut < whole.indexOf('"last"'); cut++) {
-      const before = whole.slice(0, cut);
-      const all = delivered(before) + delivered(await readFrom(resumeFrom(before)));
-      if (`${all.match(/"(first|last)"/g)}` !== '"first","last"') cuts.push(cut);
-    }
-    return cuts;
+  const blankLine = whole.indexOf('\n\n', whole.indexOf('"first"')) + 1;
+  const cuts: number[] = [];
+  for (let cut = whole.indexOf('"first"'); cut < whole.indexOf('"last"'); cut++) {
+    const before = whole.slice(0, cut);
+    const all = delivered(before) + delivered(await readFrom(resumeFrom(before)));
+    if (`${all.match(/"(first|last)"/g)}` !== '"first","last"') cuts.push(cut - blankLine);
   }
+  return cuts;
+}
 
-  deepEqual(await badCuts((text) => lastId(`${delivered(text)}\n`)), []);
-  deepEqual(await badCuts(lastId), [whole.indexOf('\n\n', whole.indexOf('"first"')) + 1]);
+test('a reader that follows the standard misses no event, wherever its stream is cut', async () => {
+  deepEqual(await badCuts('lisbon/cut', (text) => lastId(`${delivered(text)}\n`)), []);
+});
+
+// As version 2 of the npm package `eventsource` does.
+test('nor does one that takes an id with its line', {
+  todo: 'known bug eventsource-2-skips',
+}, async () => {
+  deepEqual(await badCuts('lisbon/early', lastId), []);
+});
+
+test('such a reader is safe from every cut but the one before the blank line', async () => {
+  deepEqual(
+    (await badCuts('lisbon/elsewhere', lastId)).filter((cut) => cut !== 0),
+    [],
+  );
 });

@@ -9,3 +9,5 @@
 An `id:` that only correct clients could read, and a second after the blank line for this one, would turn its skip into a repeat. Nothing was built. `id:` is already an event's last line, so the break must fall between its last two bytes.
 
 **Test.** One in `wrong-cursors.test.ts` cuts a replica's stream at every byte. By that package's rule exactly one cut skips an event, and by the standard's none does. The project does not install the package. The manual lists this under what is left to the user, and its recipe resumes from the last event that was delivered.
+
+**After 0.6.0.** Calling this a caveat, and having its test assert the fault, was wrong. It is a known issue again. Its test asserts the promise, has a new name, and is marked `eventsource-2-skips`.

@@ -12,3 +12,5 @@ The 2 s of a shared topic could shrink, but neither of these was built. A lower 
 | Ask `/v1/history` | It is one more request for each such receipt, and the race remains |
 
 **Test.** The last in `sharing.test.ts`, which asserts this. Lantern never gave that cursor, so the manual lists it under what is left to the user.
+
+**After 0.6.0.** Calling this a caveat, and having its test assert the fault, was wrong. It is a known issue again. Its test asserts the promise, has a new name, and is marked `future-cursor-is-reached`.

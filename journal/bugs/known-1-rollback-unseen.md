@@ -51,3 +51,5 @@ Take three replicas, with C down. A is snapshotted, A and B commit an event, B s
 To the home this is a power cut at the moment of the snapshots. An epoch at every recovery [was tried](../an-epoch-at-every-recovery.md). Any scheme either leaves this case or resets every viewer after every power cut. The same holds for the time until the first witness returns. The manual lists it under what is left to the user.
 
 **Test.** `RollbackTest.withNoWitnessACursorIsGivenTwiceAfterEveryDiskGoesBackToABlockSnapshot` and `RollbackGuardTest.butNotOneWhoseRollbackGuardStoppedAtTheSnapshot` assert that behaviour.
+
+**After 0.6.0.** Calling this a caveat, and having its test assert the fault, was wrong. It is a known issue again. Its test asserts the promise, has a new name, and is marked `known-1-rollback-unseen`.

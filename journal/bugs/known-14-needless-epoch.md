@@ -39,3 +39,5 @@ One change would part them: to acknowledge only under a lease from a process out
 A machine that suspends itself should not be affected: Linux counts that time in `/proc/uptime`, so nothing leaps. That was not tried.
 
 **Test.** The manual lists this under what is left to the user. `RollbackTest.copyingMostOfTheFoldersResetsViewersOnceAndLosesNothing` and `soDoesALeapOfEveryClock` assert it. `sinceAfterARevertThatLooksTheSameNoCursorIsGivenTwice` is the second run.
+
+**After 0.6.0.** Calling this a caveat, and having its test assert the fault, was wrong. It is a known issue again. Its test asserts the promise, has a new name, and is marked `known-14-needless-epoch`.

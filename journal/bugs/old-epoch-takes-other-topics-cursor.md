@@ -12,3 +12,5 @@
 | Start a new epoch after the upgrade | That resets every viewer, which an upgrade must not. An operator who prefers that can [mark every folder](../../docs/guides/restore.md) |
 
 **Test.** `EpochTest.anUndatedEpochHasOneNameSoItTakesAnotherTopicsCursor` asserts this. Lantern never gave that cursor for that topic, so the manual lists it under what is left to the user.
+
+**After 0.6.0.** Calling this a caveat, and having its test assert the fault, was wrong. It is a known issue again. Its test asserts the promise, has a new name, and is marked `old-epoch-takes-other-topics-cursor`.

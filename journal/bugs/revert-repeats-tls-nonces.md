@@ -17,3 +17,5 @@
 | Seal peers' frames a second time, as datagrams are | This would work between replicas and gateways, with a new format and a second pass over every byte. It cannot help on the client port, where the other end is a browser |
 
 **Test.** `TlsTest.aSenderThatGoesBackToASnapshotOfItsMemoryUsesAKeystreamTwice` asserts this, and `SECURITY.md` warns of it. It forks the JVM, so it runs only with `-DmayFork=true`.
+
+**After 0.6.0.** Calling this a caveat, and having its test assert the fault, was wrong. It is a known issue again. Its test asserts the promise, has a new name, and is marked `revert-repeats-tls-nonces`.

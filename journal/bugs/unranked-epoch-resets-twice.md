@@ -19,3 +19,5 @@ While the home is unheard, a replica [stops taking clients](gateway-stays-with-s
 **What is left.** A rebuilt home's lineage names no earlier epoch, and a column that is all stale has no copy to take. Those replicas say `cut_off`, as the promises allow, and the manual lists the case.
 
 **Test.** `RollbackTest.afterARestoreEvenMostOfARegionTakesTheNewEpochFromOneNeighbour`, and the one after it.
+
+**After 0.6.0.** Calling this a caveat, and having its test assert the fault, was wrong. It is a known issue again. Its test asserts the promise, has a new name, and is marked `unranked-epoch-resets-twice`.

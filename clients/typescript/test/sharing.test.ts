@@ -1,4 +1,4 @@
-import { deepEqual, equal } from 'node:assert/strict';
+import { deepEqual, equal, notDeepEqual } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import { reactive } from '@vue/reactivity';
 import { type LanternEvent, Publisher, type Subscription } from '../src/index.ts';
@@ -196,8 +196,19 @@ test('nor while the replica lags', async (t) => {
   deepEqual([socket.requests(), seen], [[], [11]]);
 });
 
-test('a made-up cursor that its topic reaches within 2 s passes, and skips what lies before it', async (t) => {
-  const { socket, first, seen } = await oneAhead(t, LIVE, 1);
+test('a cursor from the future hides no event that is published a second later', {
+  todo: 'known bug future-cursor-is-reached',
+}, async (t) => {
+  const { socket, seen } = await oneAhead(t, LIVE, 1);
   socket.say(...range(8).map((i) => event(3 + i)));
-  deepEqual([first, seen], [range(8).map((i) => 3 + i), [11]]);
+  notDeepEqual(seen, [11]);
+});
+
+test("nor does it hide one from the topic's other readers", async (t) => {
+  const { socket, first } = await oneAhead(t, LIVE, 1);
+  socket.say(...range(8).map((i) => event(3 + i)));
+  deepEqual(
+    first,
+    range(8).map((i) => 3 + i),
+  );
 });

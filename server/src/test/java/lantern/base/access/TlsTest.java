@@ -24,6 +24,7 @@ import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config.KeyFile;
 import lantern.base.config.ConfigException;
@@ -193,7 +194,8 @@ class TlsTest {
    */
   @Test
   @EnabledIfSystemProperty(named = "mayFork", matches = "true", disabledReason = "it forks the JVM")
-  void aSenderThatGoesBackToASnapshotOfItsMemoryUsesAKeystreamTwice() throws Exception {
+  @KnownBug("revert-repeats-tls-nonces")
+  void aSenderThatGoesBackToASnapshotOfItsMemoryUsesNoKeystreamTwice() throws Exception {
     SslHandler sender = peer(ours, "lisbon-1").dialling(ALLOCATOR);
     assertTrue(handshake(sender, peer(ours, "lisbon-2").accepting(ALLOCATOR)));
     Path[] records = {folder.dir.resolve("first"), folder.dir.resolve("second")};
@@ -202,7 +204,7 @@ class TlsTest {
     Twin.run(() -> seal(sender, 1, records[1]));
     seal(sender, 2, records[0]);
 
-    assertTrue(
+    assertFalse(
         Arrays.equals(
             Files.readAllBytes(records[0]), 64, 128, Files.readAllBytes(records[1]), 64, 128));
   }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class EpochTest {
@@ -26,8 +27,9 @@ class EpochTest {
   }
 
   @Test
-  void anUndatedEpochHasOneNameSoItTakesAnotherTopicsCursor() {
-    assertEquals(UNDATED, UNDATED.renamedFor(ONE).renamedFor(TWO));
+  @KnownBug("old-epoch-takes-other-topics-cursor")
+  void butOnlyOnTheirOwnTopic() {
+    assertNotEquals(UNDATED, UNDATED.renamedFor(ONE).renamedFor(TWO));
   }
 
   @Test

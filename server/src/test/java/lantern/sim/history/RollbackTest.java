@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
@@ -54,14 +55,13 @@ class RollbackTest {
 
   /** The home reads what it would after a power cut. {@link SealTest} has the witnesses. */
   @Test
-  void withNoWitnessACursorIsGivenTwiceAfterEveryDiskGoesBackToABlockSnapshot() {
-    var lost = loseAnEvent(Machine::restoreBlocks);
-
-    assertEquals(lost, store());
+  @KnownBug("known-1-rollback-unseen")
+  void norAfterEveryDiskGoesBackToABlockSnapshotWithNoWitness() {
+    assertNoCursorIsGivenTwice(Machine::restoreBlocks);
   }
 
   @Test
-  void butNoneIfTheFoldersAreMarkedAsTheManualSays() {
+  void norIfTheFoldersAreMarkedAsTheManualSays() {
     assertNoCursorIsGivenTwice(
         (machine, snapshot) -> {
           var marked = new HashMap<>(snapshot.files());
@@ -249,7 +249,28 @@ class RollbackTest {
   }
 
   @Test
-  void copyingMostOfTheFoldersResetsViewersOnceAndLosesNothing() {
+  void copyingMostOfTheFoldersResetsViewersAtMostOnceAndLosesNothing() {
+    assertResetAtMostOnceWithNothingLost(copyMostFolders());
+  }
+
+  @Test
+  void soDoesALeapOfEveryClock() {
+    assertResetAtMostOnceWithNothingLost(leapEveryClock());
+  }
+
+  @Test
+  @KnownBug("known-14-needless-epoch")
+  void copyingMostOfTheFoldersResetsNobody() {
+    assertEquals(List.of(), copyMostFolders().resets);
+  }
+
+  @Test
+  @KnownBug("known-14-needless-epoch")
+  void norDoesALeapOfEveryClock() {
+    assertEquals(List.of(), leapEveryClock().resets);
+  }
+
+  private Viewer copyMostFolders() {
     begin(3);
     var viewer = world.view(List.of(topic), home.subList(0, 1));
     store();
@@ -257,12 +278,10 @@ class RollbackTest {
 
     for (var machine : home.subList(1, 3)) machine.restore(machine.kill().snapshot());
     world.settle();
-
-    assertResetOnceWithNothingLost(viewer);
+    return viewer;
   }
 
-  @Test
-  void soDoesALeapOfEveryClock() {
+  private Viewer leapEveryClock() {
     begin(3);
     var viewer = world.view(List.of(topic), home);
     store();
@@ -270,12 +289,13 @@ class RollbackTest {
 
     home.forEach(machine -> machine.disk.marker.hasClockLeapt = true);
     world.runFor(ofSeconds(5)).settle();
-
-    assertResetOnceWithNothingLost(viewer);
+    return viewer;
   }
 
-  private void assertResetOnceWithNothingLost(Viewer viewer) {
-    assertEquals(List.of(UNKNOWN_CURSOR), viewer.resets.stream().map(Frame.Reset::reason).toList());
+  /** The judge requires that reset whenever the epoch has changed. */
+  private void assertResetAtMostOnceWithNothingLost(Viewer viewer) {
+    var reasons = viewer.resets.stream().map(Frame.Reset::reason).toList();
+    assertTrue(reasons.isEmpty() || reasons.equals(List.of(UNKNOWN_CURSOR)), reasons::toString);
     assertEquals(2, store().seq());
   }
 
@@ -451,15 +471,26 @@ class RollbackTest {
 
   /** A rebuilt home's epoch names no other, and a date may be wrong. */
   @Test
-  void afterARebuildTheyKeepTheOldOneAndSayThatTheyAreCutOff() {
+  @KnownBug("unranked-epoch-resets-twice")
+  void norDoTheyServeADeadEpochAfterARebuild() {
     begin(1, 3);
     var epoch = returnWithMostOfARegionStale(Machine::wipe);
+
+    for (var machine : world.in(1)) {
+      var held = machine.logs.get(topic.lane(world.topology)).last().epoch();
+      assertTrue(held.equals(epoch) || !machine.process.isReady(), machine + " serves " + held);
+    }
+  }
+
+  @Test
+  void afterARebuildTheySayThatTheyAreCutOff() {
+    begin(1, 3);
+    returnWithMostOfARegionStale(Machine::wipe);
 
     var stale = world.in(1).getLast();
     var viewer = world.view(List.of(topic), List.of(stale));
     world.runFor(ofSeconds(3));
 
-    assertNotEquals(epoch, stale.logs.get(topic.lane(world.topology)).last().epoch());
     assertEquals(Frame.State.CUT_OFF, viewer.statuses.get(topic.home()).state());
   }
 
@@ -503,7 +534,23 @@ class RollbackTest {
 
   /** The lost epoch looks like one that replaced the new, which a snapshot then brought back. */
   @Test
-  void aHomeThatWasRebuiltUnderASlowClockResetsItsViewersOnceMore() {
+  @KnownBug("unranked-epoch-resets-twice")
+  void aHomeThatWasRebuiltUnderASlowClockKeepsItsEpochWhenARegionReturns() {
+    assertEquals(returnAfterARebuildUnderASlowClock().epoch(), store().epoch());
+  }
+
+  @Test
+  void itLosesNothingAndResetsItsViewersAtMostOnceMore() {
+    var rebuilt = returnAfterARebuildUnderASlowClock();
+
+    var next = store();
+    assertEquals(rebuilt.seq() + 1, next.seq());
+    world.runFor(ofSeconds(10));
+    assertEquals(next.epoch(), store().epoch());
+  }
+
+  /** Gives the cursor of an event from before the other region returned. */
+  private Cursor returnAfterARebuildUnderASlowClock() {
     begin(1, 1);
     var only = home.getFirst();
     world.judge.historyIsLost = true;
@@ -517,12 +564,7 @@ class RollbackTest {
 
     far.start();
     world.runFor(ofSeconds(10));
-
-    var next = store();
-    assertNotEquals(rebuilt.epoch(), next.epoch());
-    assertEquals(rebuilt.seq() + 1, next.seq());
-    world.runFor(ofSeconds(10));
-    assertEquals(next.epoch(), store().epoch());
+    return rebuilt;
   }
 
   /** Gives the new epoch, in which the topic has one event. That replica has lost ones. */

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Entry;
@@ -61,11 +62,12 @@ class RollbackGuardTest {
 
   /** As when the power fails before it is synced, so that only a witness can tell. */
   @Test
-  void butNotOneWhoseRollbackGuardStoppedAtTheSnapshot() throws IOException {
+  @KnownBug("known-1-rollback-unseen")
+  void aDiskThatWentBackIsSuspectThoughItsRollbackGuardStoppedAtTheSnapshot() throws IOException {
     goBack();
     Files.write(rollbackGuard, rollbackGuardAtSnapshot);
 
-    assertEquals(JOINED.unproven(), hardStateAfterAReboot());
+    assertEquals(JOINED.suspect(), hardStateAfterAReboot());
   }
 
   @Test
