@@ -113,7 +113,7 @@ class ThinEvidenceTest {
     putOneLanesClockAhead();
     var witness = backendAt(home.getFirst());
     for (int attempt = 0; attempt < 40; attempt++) {
-      world.runFor(ofMillis(150 * attempt));
+      world.runFor(ofMillis(150L * attempt));
       takeSnapshots();
       var saved = newestEntries();
       // The snapshots may also hold the one entry that was in flight.
