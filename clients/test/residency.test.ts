@@ -202,8 +202,14 @@ test('an unlisted region gets nothing, even when it is the only way round a cut'
   deepEqual(await filesWith(secret, 'sydney-1'), []);
 });
 
-test('a wider list needs no order and no restart', async (t) => {
+test('a wider list needs an order and no restart', async (t) => {
   list('lisbon, sydney');
+  await until('every replica has the file', async () => {
+    const { problems } = await call(`${cluster.replicas[0]?.admin}/v1/cluster`);
+    return JSON.stringify(problems).match(/residency of eu widens/g)?.length === REGIONS.length;
+  });
+  equal((await publish('sydney', { data: 'too soon' })).error, 'wrong_region');
+  match(await lantern('config', 'apply'), /events go to sydney.*Applied on every replica/s);
   await store('sydney', 'back again');
   for (const at of cluster.addresses('sydney')) {
     await until('it serves the home', async () => {

@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
@@ -9,32 +10,48 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
+import lantern.base.config.ConfigRecord.Basis;
 import lantern.base.config.LiveConfig;
 import lantern.base.config.PeerConfig;
 
 /**
  * Gives each host a config file, which its process follows as a server does. It requires that no
- * file takes a voter away, and that none deletes anything before an order.
+ * file takes a voter away, and that none deletes anything or widens a list before an order.
  */
 public final class ConfigFiles {
   private static final long REVIEW_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** An answer from another region misses the review that asked for it. */
+  public boolean areFarAnswersLate;
+
   private final World world;
   private final Map<Host, Supplier<Config>> files = new HashMap<>();
   private final Map<Host, LiveConfig> lives = new HashMap<>();
+  private final Set<Host> silenced = new HashSet<>();
   private final Set<Config> ordered = new HashSet<>();
+
+  /** Whom each replica reached at its last review. Any other greets it on coming into reach. */
+  private final Map<Host, Set<Program>> linked = new HashMap<>();
 
   public ConfigFiles(World world) {
     this.world = world;
   }
 
   public Config listing(Collection<Machine> listed, Duration retention) {
+    return listing(listed, retention, world.topology.laneCounts());
+  }
+
+  public Config listing(Collection<Machine> listed, Duration retention, LaneCounts lanes) {
     var replicas =
         world.machines.stream()
             .filter(listed::contains)
@@ -54,7 +71,7 @@ public final class ConfigFiles {
         List.of(),
         List.of(),
         replicas,
-        world.topology.laneCounts(),
+        lanes,
         world.topology.layout(),
         world.topology.residency());
   }
@@ -67,59 +84,148 @@ public final class ConfigFiles {
    * Starts a process that is down, with this file. A replica's folder recalls what was in force.
    */
   public void start(Host host, Config file) {
+    if (host instanceof Machine machine && lives.containsKey(host))
+      start(host, file, record(machine));
+    else startWithNoRecord(host, file);
+  }
+
+  /** As on an empty folder. */
+  public void startWithNoRecord(Host host, Config file) {
+    start(host, file, ConfigRecord.inherited(file, host.region, answersAtStart(host, file)));
+  }
+
+  /** What a replica's folder records. */
+  public ConfigRecord record(Machine machine) {
+    return lives.get(machine).told().record();
+  }
+
+  /** As on a folder with that record. */
+  public void start(Host host, Config file, ConfigRecord former) {
     var self = Optional.of(host.id).filter(_ -> host instanceof Machine);
-    var former =
-        self.isPresent() && lives.containsKey(host)
-            ? inForce(host).record()
-            : new ConfigRecord(file, 0);
-    var asked = self.isPresent() ? file.topology().regions() : List.<Region>of();
-    var live = new LiveConfig(former, file, host.region, self, answers(host, asked));
-    requireNoDeletion(former.config(), live.get());
+    var live = new LiveConfig(former, file, host.region, self, answersAtStart(host, file));
+    requireAnOrder(former, live.get());
     lives.put(host, live);
     give(host, () -> file);
     if (host instanceof Machine machine) {
       machine.ownFile = live.get().topology();
-      machine.start();
+      if (machine.start().isUp()) putInForce(machine.process, live.inForce().record());
     } else if (host instanceof GatewayHost gateway) {
-      gateway.ownFile = file.topology();
+      gateway.ownFile = live.get().topology();
       gateway.start();
     }
     var process = host.running();
     world.time.after(world.random.nextLong(REVIEW_NANOS), () -> review(process, live));
   }
 
+  /** A simulated replica is built with the world's times, and has had no turn yet. */
+  private static void putInForce(Instance process, ConfigRecord record) {
+    try {
+      adoptIn(process, record);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** A server does this on its main thread, which may wait for the disk. */
+  private static void adoptIn(Instance process, ConfigRecord record) throws IOException {
+    var workers = (SteppedWorkers) process.disk.workers();
+    workers.isOpen = false;
+    try {
+      process.disk.add(process.machine.id, record.config().topology());
+    } finally {
+      workers.isOpen = true;
+    }
+    process.adopt(record.config());
+    process.indexes.adopt(record.config().topology(), record.indexRetention());
+  }
+
   /** One round of {@code lantern config apply}. */
   public void apply(Config file) {
+    apply(file, world.machines);
+  }
+
+  /** The same, if the command reaches only these. */
+  public void apply(Config file, List<Machine> reached) {
     ordered.add(file);
-    lives.values().forEach(live -> live.apply(file.id()));
+    for (var it : reached) {
+      if (it.isUp() && lives.containsKey(it))
+        lives.get(it).apply(file.id(), world.time.nowNanos() / 1_000_000);
+    }
+  }
+
+  /** Its questions and its answers are lost until the result is run. Its other links work. */
+  public Runnable silence(Machine machine) {
+    silenced.add(machine);
+    return () -> silenced.remove(machine);
+  }
+
+  public Set<Region> disputedHomes(Host host) {
+    return lives.get(host).disputedHomes();
   }
 
   public LiveConfig.InForce inForce(Host host) {
     return lives.get(host).inForce();
   }
 
-  private List<PeerConfig> answers(Host asker, Collection<Region> regions) {
-    return world.machines.stream()
-        .filter(it -> !it.equals(asker) && regions.contains(it.region) && lives.containsKey(it))
-        .filter(
-            it ->
-                it.isUp()
-                    && world.wires.path(asker, it).cuts + world.wires.path(it, asker).cuts == 0)
-        .map(it -> lives.get(it).told())
+  private List<PeerConfig> answersAtStart(Host asker, Config file) {
+    var whom = asker instanceof Machine ? file.replicas() : file.in(asker.region);
+    return inReach(asker, whom).stream().flatMap(it -> answerOf(it).stream()).toList();
+  }
+
+  private Optional<PeerConfig> answerOf(Machine machine) {
+    return Optional.of(lives.get(machine).told()).filter(it -> it.record().basis() != Basis.LOST);
+  }
+
+  private List<Machine> inReach(Host asker, List<Config.Replica> among) {
+    return among.stream()
+        .map(it -> world.machine(it.id()))
+        .filter(it -> !it.equals(asker) && it.isUp() && lives.containsKey(it))
+        .filter(it -> !silenced.contains(it) && !silenced.contains(asker))
+        .filter(it -> world.wires.path(asker, it).cuts + world.wires.path(it, asker).cuts == 0)
         .toList();
   }
 
   private void review(Program process, LiveConfig live) {
     if (process.hasEnded()) return;
+    if (process instanceof Instance) hearGreetings(process.host, live);
     process.input(() -> live.review(files.get(process.host), new Judged(process, live)));
     world.time.after(REVIEW_NANOS, () -> review(process, live));
   }
 
-  private static void requireNoDeletion(Config from, Config to) {
+  private void hearGreetings(Host host, LiveConfig live) {
+    var now = new HashSet<Program>();
+    for (var peer : inReach(host, live.get().replicas())) {
+      now.add(peer.process);
+      if (linked.getOrDefault(host, Set.of()).contains(peer.process)) continue;
+      live.greeted(peer.id, OptionalLong.of(lives.get(peer).digest()));
+    }
+    linked.put(host, now);
+  }
+
+  /** A record that was not known may give way to one that is. */
+  private void requireAnOrder(ConfigRecord former, Config to) {
+    if (former.basis() != Basis.KNOWN) return;
+    var before = former.config().topology();
+    var after = to.topology();
     Judge.require(
-        to.retention().compareTo(from.retention()) >= 0
-            && to.topology().regions().containsAll(from.topology().regions()),
+        to.retention().compareTo(former.config().retention()) >= 0
+            || wasOrdered(it -> it.retention().compareTo(to.retention()) <= 0),
         "a config file deletes nothing before an order");
+    for (var home : before.regions()) {
+      Judge.require(
+          after.has(home) || wasOrdered(it -> it.in(home).isEmpty()),
+          "a config file deletes nothing before an order");
+      for (var region : after.regionsKeeping(home)) {
+        Judge.require(
+            before.residency().allows(region, home)
+                || wasOrdered(it -> it.residency().allows(region, home)),
+            "no list widens before an order");
+      }
+    }
+  }
+
+  private boolean wasOrdered(Predicate<Config> isSo) {
+    return ordered.stream().anyMatch(isSo);
   }
 
   private static InetSocketAddress address(Machine machine, int port) {
@@ -146,14 +252,27 @@ public final class ConfigFiles {
     }
 
     @Override
-    public List<PeerConfig> ask(Config file, Collection<Region> regions) {
-      return answers(process.host, regions);
+    public boolean hears(Region home) {
+      return process.standing(home).asOfNanos().isPresent();
     }
 
     @Override
-    public void adopt(Config next) throws IOException {
+    public void ask(Config inForce, List<Config.Replica> whom, Consumer<PeerConfig> answers) {
+      for (var peer : inReach(process.host, whom)) {
+        world.count("questions of what is in force");
+        lives.get(peer).greeted(process.host.id, OptionalLong.of(live.digest()));
+        var answer = answerOf(peer);
+        if (!areFarAnswersLate || peer.region.equals(process.host.region))
+          answer.ifPresent(answers);
+        else world.time.after(1, () -> answer.ifPresent(answers));
+      }
+    }
+
+    @Override
+    public void adopt(ConfigRecord taken) throws IOException {
+      var next = taken.config();
       if (process instanceof Instance it) {
-        if (!ordered.contains(next)) requireNoDeletion(live.get(), next);
+        requireAnOrder(live.inForce().record(), next);
         var voters = it.report().groups().stream().flatMap(group -> group.voters().stream());
         Judge.require(
             voters.filter(it.topology::has).allMatch(next.topology()::has),
@@ -161,7 +280,8 @@ public final class ConfigFiles {
       }
       world.trace(process.host + " takes up " + next.topology().byRegion());
       world.count("config files taken up");
-      process.adopt(next);
+      if (process instanceof Instance it) adoptIn(it, taken);
+      else process.adopt(next);
     }
   }
 }

@@ -106,6 +106,7 @@ public final class RelayJudge implements Watcher {
         var pullers =
             world.in(region).stream()
                 .filter(it -> it.isUp() && it.process.topology.keeps(region, lane.home()))
+                .filter(it -> it.process.topology.lanes(lane.home()).contains(lane))
                 .filter(it -> Inspection.isPuller(relay(it), lane, it.nowNanos()));
         require(pullers.count() <= 1, "a region with no failure has one puller for each lane");
       }

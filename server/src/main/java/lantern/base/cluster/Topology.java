@@ -65,6 +65,7 @@ public final class Topology {
   private volatile Layout layout;
   private volatile Listing listing;
   private volatile Residency residency;
+  private volatile Set<Region> disputed = Set.of();
 
   private final AtomicInteger version = new AtomicInteger();
   private final CopyOnWriteArrayList<Region> regionsView = new CopyOnWriteArrayList<>();
@@ -220,6 +221,15 @@ public final class Topology {
 
   public LaneCounts laneCounts() {
     return laneCounts;
+  }
+
+  /** Names the homes whose count of lanes may be wrong here. Safe on any thread. */
+  public void dispute(Set<Region> homes) {
+    disputed = homes;
+  }
+
+  public boolean isDisputed(Region home) {
+    return disputed.contains(home);
   }
 
   /** Of the home that has most. */

@@ -24,7 +24,6 @@ record ConfigChange(Config from, Config to) {
   /** Why a process of this region cannot take the change up while it runs. */
   Optional<String> needsRestart(Region region, Optional<ReplicaId> self) {
     var next = held().topology();
-    if (!to.topology().has(region)) return Optional.of(unlisted("region " + region));
     if (self.isPresent() && !next.has(self.get())) return Optional.of(unlisted("id " + self.get()));
     var fixed = new LinkedHashMap<String, Function<Config, Object>>();
     fixed.put("auth", it -> it.auth().map(ConfigChange::meaningOf));
@@ -35,8 +34,11 @@ record ConfigChange(Config from, Config to) {
     fixed.put("allowed_origins", Config::allowedOrigins);
     fixed.put("allowed_hosts", Config::allowedHosts);
     fixed.put("its own addresses", it -> self.map(it::replica));
-    fixed.put("its region's count of columns", it -> it.topology().columns(region).size());
-    fixed.values().removeIf(part -> part.apply(from).equals(part.apply(held())));
+    // An order to narrow is carried out at once, even if it leaves the region one column.
+    if (to.topology().columns(region).size() > 1 || next.columns(region).size() == 1) {
+      fixed.put("its region's count of columns", it -> it.topology().columns(region).size());
+    }
+    fixed.values().removeIf(part -> part.apply(from).equals(part.apply(to)));
     if (fixed.isEmpty()) return Optional.empty();
     return Optional.of("only a restart can change " + String.join(" and ", fixed.keySet()));
   }
@@ -57,6 +59,34 @@ record ConfigChange(Config from, Config to) {
   /** What an order would do. */
   List<String> pending() {
     return Stream.concat(deletions().stream(), residency().widenings().stream()).toList();
+  }
+
+  boolean narrows() {
+    return !residency().deletions().isEmpty();
+  }
+
+  boolean widens() {
+    return !residency().widenings().isEmpty();
+  }
+
+  /** The names in {@link OrderStamps} of all that is {@link #pending}. */
+  List<String> orderedSettings() {
+    var all = new ArrayList<String>();
+    if (to.retention().compareTo(from.retention()) < 0) all.add(OrderStamps.RETENTION);
+    if (to.maxHold().compareTo(from.maxHold()) < 0) all.add(OrderStamps.MAX_HOLD);
+    Stream.concat(removedRegions().stream(), residency().homes().stream())
+        .forEach(home -> all.add(OrderStamps.settingOf(home)));
+    return all;
+  }
+
+  /** Whether {@link #held} has an answer. */
+  boolean isPossible() {
+    try {
+      held();
+      return true;
+    } catch (ConfigException _) {
+      return false;
+    }
   }
 
   /** What the change would delete. */
@@ -98,8 +128,8 @@ record ConfigChange(Config from, Config to) {
   }
 
   /**
-   * The new config less its {@link #deletions}. Throws {@link ConfigException} if no cluster could
-   * go from the one to the other.
+   * The new config less what is {@link #pending}. Throws {@link ConfigException} if no cluster
+   * could go from the one to the other.
    */
   Config held() {
     if (!from.cluster().equals(to.cluster())) {
@@ -160,12 +190,17 @@ record ConfigChange(Config from, Config to) {
   }
 
   private String falls(String name, Function<Config, Duration> setting) {
+    var before = setting.apply(from);
     return "%s falls from %s to %s"
         .formatted(
-            name, Notation.written(setting.apply(from)), Notation.written(setting.apply(to)));
+            name,
+            before.equals(ConfigRecord.UNKNOWN_TIME)
+                ? "an unknown time, since in-force.yaml was lost,"
+                : Notation.written(before),
+            Notation.written(setting.apply(to)));
   }
 
-  private static String unlisted(String what) {
+  static String unlisted(String what) {
     return "the file lacks its " + what + "; list that, or stop this process";
   }
 

@@ -10,22 +10,32 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
-import lantern.base.cluster.Residency;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.ConfigRecord.Basis;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.Yaml;
 
 /**
  * Records in a data folder what its replica keeps, and for how long, so that a restart is no order
- * to delete. The record is written as a config file, with only those settings.
+ * to delete. The record is written as a config file, with only those settings. What 0.6.0 does not
+ * know is in comments, since that release refuses an unknown setting.
  */
 public final class InForceFile {
   private static final System.Logger LOG = System.getLogger(InForceFile.class.getName());
 
   private static final String ORDERS = "residency_orders";
   private static final String BETWEEN = "---\n";
+
+  private static final String ASSUMED = "# assumed";
+  private static final String UNPROVEN = "# unproven ";
+  private static final String DISPUTED = "# disputed ";
+  private static final Pattern STAMP = Pattern.compile("(?m)^# ordered (\\S+) ([0-9]{1,18})$");
 
   private final Path path;
   private @Nullable ConfigRecord saved;
@@ -35,69 +45,99 @@ public final class InForceFile {
     this.path = dataFolder.resolve("in-force.yaml");
   }
 
-  /** What was last in force, if it is known. A folder of another cluster is refused later. */
-  public Optional<ConfigRecord> former(Config file) {
-    if (!Files.exists(path)) {
-      // An index with no record is of 0.5.0, which kept every home.
-      boolean hasIndex = Files.exists(path.resolveSibling("index"));
-      return hasIndex
-          ? Optional.of(new ConfigRecord(file.with(Residency.ANYWHERE), 0))
-          : Optional.empty();
-    }
+  public boolean exists() {
+    return Files.exists(path);
+  }
+
+  /**
+   * Empty if the record is missing or damaged, or of another cluster, whose folder is refused
+   * later. A read that fails proves neither, so it throws.
+   */
+  public Optional<ConfigRecord> read(Config file) throws IOException {
+    if (Files.notExists(path) || !Files.isDirectory(path.resolveSibling(".")))
+      return Optional.empty();
     try {
-      var former = read(Setting.load(path));
+      var former = recordIn(path, new String(SmallFiles.read(path), UTF_8));
       return Optional.of(former).filter(it -> it.config().cluster().equals(file.cluster()));
+    } catch (IOException failure) {
+      throw new IOException(
+          "cannot read %s: %s. If that lasts, delete the file, and the other replicas are asked what is in force"
+              .formatted(path, failure.getMessage()),
+          failure);
     } catch (ConfigException damage) {
       LOG.log(
           System.Logger.Level.WARNING,
-          "{0}; the neighbours are asked what is in force",
+          "{0}; the other replicas are asked what is in force",
           damage.getMessage());
       return Optional.empty();
     }
   }
 
-  /** A replica's record and then its file, as it gives them to a process that asks. */
+  /**
+   * A replica's record and then its file, as it gives them to a process that asks. One that has
+   * lost its record has nothing to give.
+   */
   public static byte[] answerOf(PeerConfig told) {
-    return (textOf(told.record()) + BETWEEN + textOf(new ConfigRecord(told.file(), 0)))
-        .getBytes(UTF_8);
+    if (told.record().basis() == Basis.LOST) return new byte[0];
+    var text = new StringBuilder();
+    told.unproven().stream().map(it -> UNPROVEN + it + "\n").forEach(text::append);
+    told.disputed().stream().map(it -> DISPUTED + it + "\n").forEach(text::append);
+    text.append(textOf(told.record()))
+        .append(BETWEEN)
+        .append(textOf(ConfigRecord.known(told.file())));
+    return text.toString().getBytes(UTF_8);
   }
 
-  public static Optional<PeerConfig> parse(Region from, byte[] answer) {
+  public static Optional<PeerConfig> parse(ReplicaId from, Region region, byte[] answer) {
     try {
-      var name = Path.of("a replica's in-force.yaml");
+      String text = new String(answer, UTF_8);
       var parts =
-          Stream.of(new String(answer, UTF_8).split("(?m)^" + BETWEEN, 2))
-              .map(it -> read(Setting.parse(name, it.getBytes(UTF_8))))
+          Stream.of(text.split("(?m)^" + BETWEEN, 2))
+              .map(it -> recordIn(Path.of("a replica's in-force.yaml"), it))
               .toList();
-      return Optional.of(new PeerConfig(from, parts.getFirst(), parts.getLast().config()));
+      return Optional.of(
+          new PeerConfig(
+              from,
+              region,
+              parts.getFirst(),
+              parts.getLast().config(),
+              homesAfter(UNPROVEN, text),
+              homesAfter(DISPUTED, text)));
     } catch (ConfigException ofLaterRelease) {
       LOG.log(System.Logger.Level.WARNING, "{0}; it is passed over", ofLaterRelease.getMessage());
       return Optional.empty();
     }
   }
 
-  /** For a process with no record: the file, less what these replicas hold back or bar. */
-  public static ConfigRecord inherited(List<PeerConfig> peers, Config file, Region region) {
-    var held = file;
-    for (var peer : peers) {
-      if (peer.region().equals(region))
-        held = new ConfigChange(peer.record().config(), held).held();
-    }
-    return new AgreedLists(region, peers).caughtUp(ConfigRecord.unrecorded(held));
+  private static Set<Region> homesAfter(String start, String text) {
+    return text.lines()
+        .filter(it -> it.startsWith(start))
+        .map(it -> new Region(it.substring(start.length())))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
-  private static ConfigRecord read(Setting top) {
-    var orders = top.find(ORDERS);
-    if (orders.isPresent() && !orders.get().text().matches("[0-9]{1,9}")) {
-      throw orders.get().mistake("expected a count");
+  private static ConfigRecord recordIn(Path name, String text) {
+    var top = Setting.parse(name, text.getBytes(UTF_8));
+    var count = top.find(ORDERS);
+    if (count.isPresent() && !count.get().text().matches("[0-9]{1,9}")) {
+      throw count.get().mistake("expected a count");
     }
+    var stamps =
+        STAMP
+            .matcher(text)
+            .results()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    it -> it.group(1), it -> Long.valueOf(it.group(2)), Math::max));
     return new ConfigRecord(
-        ConfigReader.read(top, ORDERS), orders.map(it -> Integer.valueOf(it.text())).orElse(0));
+        ConfigReader.read(top, ORDERS),
+        new OrderStamps(stamps, count.map(it -> Integer.valueOf(it.text())).orElse(0)),
+        text.lines().anyMatch(ASSUMED::equals) ? Basis.ASSUMED : Basis.KNOWN);
   }
 
   /** Call it only once the folder is known to be this process's own. It writes only news. */
   public synchronized void save(ConfigRecord record) {
-    if (record.equals(saved)) return;
+    if (record.equals(saved) || record.basis() == Basis.LOST) return;
     try {
       SmallFiles.replace(path, textOf(record));
       saved = record;
@@ -138,11 +178,16 @@ public final class InForceFile {
     places.keySet().retainAll(regions.keySet());
     if (!places.isEmpty()) top.put("column_order", places);
     top.putAll(ResidencySettings.written(config.residency()));
-    if (record.orders() > 0) top.put(ORDERS, record.orders());
+    if (record.orders().narrowings() > 0) top.put(ORDERS, record.orders().narrowings());
     top.put("regions", regions);
     // These are required, and come last, so a record that is cut short is not valid.
     List.of("auth", "client_tls", "peer_tls").forEach(unused -> top.put(unused, "none"));
-    return "# Written by Lantern: what this folder keeps. Do not edit it, or serve with it.\n"
-        + new Yaml().dump(top);
+    var text =
+        new StringBuilder(
+            "# Written by Lantern: what this folder keeps. Do not edit it, or serve with it.\n");
+    if (record.basis() != Basis.KNOWN) text.append(ASSUMED + "\n");
+    new TreeMap<>(record.orders().bySetting())
+        .forEach((setting, stamp) -> text.append("# ordered " + setting + " " + stamp + "\n"));
+    return text + new Yaml().dump(top);
   }
 }

@@ -1,28 +1,36 @@
 package lantern.base.config;
 
 import java.io.IOException;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.config.ConfigRecord.Basis;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The config in force in one process, which follows its file. A file is taken whole or not at all,
- * except that what would delete data waits for {@link #apply}, and that residency must agree with
- * what the other replicas know ({@link AgreedLists}). It has no clock or thread.
+ * except that whatever would delete events, or send them to a further region, waits for an order.
+ * That comes from {@link #apply}, or from a replica that has had it ({@link PeerRecords}). It has
+ * no clock or thread.
  */
 public final class LiveConfig implements Supplier<Config> {
   /** How a refusal starts wherever operators read it. */
   public static final String REFUSES = "refuses its changed config file: ";
+
+  /** The most replicas of one region that a process asks at once. */
+  public static final int ASKED_IN_EACH_REGION = 5;
 
   private static final System.Logger LOG = System.getLogger(LiveConfig.class.getName());
 
@@ -37,11 +45,17 @@ public final class LiveConfig implements Supplier<Config> {
     /** Whether that home may go with no order. A gateway takes its replicas' word for it. */
     boolean isRemoved(Region region);
 
-    /** Asks a few replicas of each of these regions, and waits briefly for their answers. */
-    List<PeerConfig> ask(Config file, Collection<Region> regions);
+    /** Whether it has heard that home since it started, and serves its topics. */
+    boolean hears(Region home);
+
+    /**
+     * Greets these replicas with the {@link #digest}, and asks for their records. It waits briefly,
+     * and an answer may also come later, on any thread.
+     */
+    void ask(Config inForce, List<Config.Replica> whom, Consumer<PeerConfig> answers);
 
     /** If it throws, the former config is still in force, and the call is made again later. */
-    void adopt(Config next) throws IOException;
+    void adopt(ConfigRecord next) throws IOException;
   }
 
   /**
@@ -59,6 +73,8 @@ public final class LiveConfig implements Supplier<Config> {
     }
   }
 
+  private record Order(Config file, long atMillis) {}
+
   private final Region region;
   private final Optional<ReplicaId> self;
 
@@ -68,19 +84,28 @@ public final class LiveConfig implements Supplier<Config> {
   private final Map<Region, Integer> everLanes = new LinkedHashMap<>();
   private final Map<LaneId, Integer> everColumns = new LinkedHashMap<>();
   private volatile InForce inForce;
-  private volatile @Nullable Config ordered;
+  private final AtomicReference<@Nullable Order> order = new AtomicReference<>();
+
+  /** What is in force, or else what an order has decided and this process has yet to take up. */
+  private ConfigRecord decided;
 
   /** A config, or what was wrong with the file. */
   private Object lastRead;
 
   private Config lastValid;
 
-  /** The regions that have answered this process. Any other may know of an order that it missed. */
-  private final Set<Region> heard = new HashSet<>();
+  private final ConfigPoll poll;
+  private final LaneDisputes lanes;
+
+  /** Every link of this process has compared the lanes of these in its greeting. */
+  private final List<Region> homesAtStart;
+
+  /** The neighbours that know no more than this replica, and have assumed the same lists. */
+  private final Set<ReplicaId> likeMinded = new HashSet<>();
 
   /** For a process that has asked no other region. */
   public LiveConfig(Config former, Config file, Region region, Optional<ReplicaId> self) {
-    this(new ConfigRecord(former, 0), file, region, self, List.of());
+    this(ConfigRecord.known(former), file, region, self, List.of());
   }
 
   /**
@@ -97,10 +122,17 @@ public final class LiveConfig implements Supplier<Config> {
     this.region = region;
     this.self = self;
     this.lastRead = this.lastValid = file;
-    var lists = new AgreedLists(region, peers);
-    this.inForce =
-        new InForce(withNoOrder(lists.caughtUp(former), file, lists), file, Optional.empty());
-    peers.forEach(it -> heard.add(it.region()));
+    this.decided = withNoOrder(new PeerRecords(region, peers).taught(former, file), file);
+    this.inForce = new InForce(decided, file, Optional.empty());
+    this.poll =
+        new ConfigPoll(
+            self.map(_ -> region),
+            self.isPresent() ? ASKED_IN_EACH_REGION : 1,
+            self.map(it -> it.name().hashCode()).orElse(0));
+    this.lanes = new LaneDisputes(region);
+    this.homesAtStart = get().topology().regions();
+    // A mere difference makes no dispute yet, since there has been no time to hear a home.
+    lanes.judge(get(), peers, home -> !home.equals(region));
     noteTaken();
   }
 
@@ -119,9 +151,28 @@ public final class LiveConfig implements Supplier<Config> {
     return !inForce.file.residency().allows(region, home);
   }
 
-  /** Call it on the thread that reviews. */
+  /**
+   * What a replica records, and tells the others. For the thread that reviews, like the next two.
+   */
   public PeerConfig told() {
-    return new PeerConfig(region, inForce.record, lastValid);
+    var unproven = get().topology().regions().stream().filter(it -> !lanes.isProven(it)).toList();
+    return new PeerConfig(
+        self.orElseThrow(), region, decided, lastValid, Set.copyOf(unproven), lanes.disputed());
+  }
+
+  /** Stands for this process's record in its greetings. */
+  public long digest() {
+    return decided.digest();
+  }
+
+  /** The homes that must not be served, since others count their lanes differently. */
+  public Set<Region> disputedHomes() {
+    return lanes.disputed();
+  }
+
+  /** Notes the digest in a peer's greeting, if its release sends one. Safe on any thread. */
+  public void greeted(ReplicaId peer, OptionalLong digest) {
+    if (get().replicas().stream().anyMatch(it -> it.id().equals(peer))) poll.greeted(peer, digest);
   }
 
   public InForce inForce() {
@@ -129,12 +180,15 @@ public final class LiveConfig implements Supplier<Config> {
   }
 
   /**
-   * Orders the deletions of the file with that {@link Config#id}, and of no later one. False if
+   * Orders what is pending in the file with that {@link Config#id}, and in no later one. False if
    * that is not the last file taken. Safe on any thread.
+   *
+   * @param atMillis the operator's wall clock. It ranks only orders that knew nothing of each
+   *     other.
    */
-  public boolean apply(String id) {
+  public boolean apply(String id, long atMillis) {
     var file = inForce.file;
-    if (file.id().equals(id)) ordered = file;
+    if (file.id().equals(id)) order.set(new Order(file, atMillis));
     return file.id().equals(id);
   }
 
@@ -145,30 +199,114 @@ public final class LiveConfig implements Supplier<Config> {
    * @param file throws {@link ConfigException} if it is wrong
    */
   public void review(Supplier<Config> file, Subject subject) {
+    var answers = consult(subject);
+    if (self.isPresent()) decide(answers, subject);
+    var homes = get().topology().regions();
     Object before = lastRead;
-    Config read;
+    lastRead = read(file);
+    Optional<String> refusal;
+    if (!lastRead.equals(before)) refusal = inForce.refusal;
+    else if (lastRead instanceof Config read) refusal = take(lastValid = read, answers, subject);
+    else refusal = Optional.of(lastRead.toString());
+    // An order does not wait for a sound file.
+    if (!lastRead.equals(inForce.file)) take(inForce.file, answers, subject);
+    note(refusal);
+    // A new home's lanes are compared at once.
+    if (self.isPresent() && !homes.containsAll(get().topology().regions()))
+      decide(consult(subject), subject);
+  }
+
+  private static Object read(Supplier<Config> file) {
     try {
-      lastRead = read = file.get();
+      return file.get();
     } catch (ConfigException mistake) {
-      lastRead = String.valueOf(mistake.getMessage());
-      if (lastRead.equals(before)) refuse(lastRead.toString());
-      return;
-    }
-    try {
-      if (read.equals(before)) take(read, subject);
-    } catch (ConfigException | IOException failure) {
-      refuse(String.valueOf(failure.getMessage()));
+      return String.valueOf(mistake.getMessage());
     }
   }
 
-  private void take(Config file, Subject subject) throws IOException {
-    lastValid = file;
-    var change = new ConfigChange(get(), file);
-    boolean isOrdered = file.equals(ordered);
-    var record =
-        self.isPresent() ? forReplica(file, isOrdered, subject) : forGateway(change, subject);
-    var next = new InForce(record, file, Optional.empty());
-    if (next.equals(inForce)) return;
+  private List<PeerConfig> consult(Subject subject) {
+    var among =
+        self.isPresent()
+            ? get().replicas().stream().filter(it -> !it.id().equals(self.get())).toList()
+            : get().in(region);
+    var answers = poll.round(get(), among, digest(), subject);
+    var before = lanes.disputed();
+    if (lanes.judge(get(), answers, subject::hears)
+        || (self.isEmpty() && awaitsReplicas(answers))) {
+      poll.askAllAgain();
+    }
+    if (!before.containsAll(lanes.disputed())) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "serves no topic of {0}, since other replicas have another count of `lanes` for that home",
+          lanes.disputed());
+    } else if (!before.isEmpty() && lanes.disputed().isEmpty()) {
+      LOG.log(System.Logger.Level.INFO, "no count of `lanes` is in dispute any more");
+    }
+    return answers;
+  }
+
+  /** No replica calls a gateway, so one that is ahead of its replicas must go on asking. */
+  private boolean awaitsReplicas(List<PeerConfig> answers) {
+    var change = new ConfigChange(get(), inForce.file);
+    return change.widens()
+        || !change.removedRegions().isEmpty()
+        || get().topology().homesKeptIn(region).stream()
+            .anyMatch(it -> !homesAtStart.contains(it) && !lanes.isProven(it))
+        || answers.stream()
+            .anyMatch(it -> !new ConfigChange(get(), it.config()).removedRegions().isEmpty());
+  }
+
+  private void decide(List<PeerConfig> answers, Subject subject) {
+    decided = new PeerRecords(region, answers).taught(decided, inForce.file);
+    if (order.getAndSet(null) instanceof Order(var file, long atMillis)
+        && file.equals(inForce.file)) {
+      decided = decided.ordered(file, atMillis);
+    }
+    if (decided.basis() == Basis.ASSUMED && isFounder(answers) && subject.hears(region)) {
+      decided = new ConfigRecord(decided.config(), decided.orders(), Basis.KNOWN);
+    }
+  }
+
+  /** Whether every neighbour has answered that it knows no better, as in a new region. */
+  private boolean isFounder(List<PeerConfig> answers) {
+    for (var it : answers) {
+      if (it.config().residency().equals(decided.config().residency())) likeMinded.add(it.id());
+      else likeMinded.remove(it.id());
+    }
+    return likeMinded.containsAll(get().topology().neighbours(self.orElseThrow()));
+  }
+
+  /** Gives the reason if the file is refused. */
+  private Optional<String> take(Config file, List<PeerConfig> answers, Subject subject) {
+    try {
+      var record =
+          self.isPresent() ? withNoOrder(decided, file) : forGateway(file, answers, subject);
+      if (!record.equals(inForce.record) || !file.equals(inForce.file)) {
+        requirePossible(file, record.config(), subject);
+        subject.adopt(record);
+        boolean isNews = !file.equals(inForce.file) || !record.config().equals(get());
+        inForce = new InForce(record, file, inForce.refusal);
+        if (isNews) {
+          LOG.log(System.Logger.Level.INFO, "took up the config file {0}", file.id());
+          noteTaken();
+        }
+      }
+      decided = record;
+      return Optional.empty();
+    } catch (ConfigException | IOException failure) {
+      return Optional.of(String.valueOf(failure.getMessage()));
+    }
+  }
+
+  /**
+   * Throws {@link ConfigException} unless a running process can take the file.
+   *
+   * @param next what would then be in force
+   */
+  private void requirePossible(Config file, Config next, Subject subject) {
+    if (!file.topology().has(region))
+      throw new ConfigException(ConfigChange.unlisted("region " + region));
     ConfigChange.requireSameRegions(everListed.values(), file);
     for (var home : file.topology().regions()) {
       if (everLanes.get(home) instanceof Integer count && count != file.lanes().of(home)) {
@@ -176,61 +314,35 @@ public final class LiveConfig implements Supplier<Config> {
             "%s has %d lanes, and a home keeps its count".formatted(home, count));
       }
     }
-    for (var lane : columnsOf(file).entrySet()) {
+    for (var lane : columnsOf(next).entrySet()) {
       if (everColumns.getOrDefault(lane.getKey(), lane.getValue()).equals(lane.getValue()))
         continue;
       throw new ConfigException(
           "only a restart can bring %s back in other columns".formatted(lane.getKey().home()));
     }
+    var change = new ConfigChange(get(), next);
     var objection =
         change.needsRestart(region, self).or(() -> change.dropsVoters(subject.voters()));
-    if (objection.isPresent()) {
-      refuse(objection.get());
-      return;
-    }
-    subject.adopt(next.config());
-    if (isOrdered || !file.equals(inForce.file)) ordered = null;
-    inForce = next;
-    LOG.log(System.Logger.Level.INFO, "took up the config file {0}", file.id());
-    noteTaken();
+    if (objection.isPresent()) throw new ConfigException(objection.get());
   }
 
-  private ConfigRecord forReplica(Config file, boolean isOrdered, Subject subject) {
-    if (new ResidencyChange(get().topology(), file.topology()).isAny()) heard.clear();
-    var toAsk =
-        file.replicas().stream()
-            .filter(it -> !heard.contains(it.region()) && !self.equals(Optional.of(it.id())))
-            .map(Config.Replica::region)
-            .distinct()
-            .toList();
-    var lists = new AgreedLists(region, toAsk.isEmpty() ? List.of() : subject.ask(file, toAsk));
-    var known = lists.caughtUp(inForce.record);
-    // News counts as heard only once it is in force, since taking it up can fail.
-    if (known.equals(inForce.record)) lists.peers().forEach(it -> heard.add(it.region()));
-    if (!isOrdered) return withNoOrder(known, file, lists);
-    var left = new ResidencyChange(known.config().topology(), file.topology()).deletions();
-    return new ConfigRecord(file, known.orders() + (left.isEmpty() ? 0 : 1));
+  private static ConfigRecord withNoOrder(ConfigRecord known, Config file) {
+    return known.with(new ConfigChange(known.config(), file).held());
   }
 
-  private ConfigRecord withNoOrder(ConfigRecord known, Config file, AgreedLists lists) {
-    var held = new ConfigChange(known.config(), file).held();
-    return new ConfigRecord(lists.widened(known.config(), held), known.orders());
-  }
-
-  /** A gateway hears only its own region's replicas, so its lists can leak nothing. */
-  private ConfigRecord forGateway(ConfigChange change, Subject subject) {
-    boolean mayDelete =
+  /** A gateway gets no order. It follows once its region's replicas have carried one out. */
+  private ConfigRecord forGateway(Config file, List<PeerConfig> answers, Subject subject) {
+    var change = new ConfigChange(get(), file);
+    // A replica's status names only the homes that it keeps, so it says nothing of the others.
+    var unkept =
+        change.removedRegions().stream().filter(it -> !get().topology().keeps(region, it)).toList();
+    Predicate<Config> hasFollowed =
+        it -> unkept.stream().noneMatch(it.topology()::has) && !new ConfigChange(it, file).widens();
+    boolean mayFollow =
         change.homesLeaving(region).stream().allMatch(subject::isRemoved)
-            && areRemoved(change.removedRegions(), change.to(), subject);
-    return new ConfigRecord(mayDelete ? change.to() : change.held(), 0);
-  }
-
-  /** A replica's status names only the homes that it keeps, so it says nothing of the others. */
-  private boolean areRemoved(List<Region> regions, Config file, Subject subject) {
-    var unkept = regions.stream().filter(it -> !get().topology().keeps(region, it)).toList();
-    if (unkept.isEmpty()) return true;
-    return subject.ask(file, List.of(region)).stream()
-        .anyMatch(it -> unkept.stream().noneMatch(it.record().config().topology()::has));
+            && (hasFollowed.test(get())
+                || answers.stream().map(PeerConfig::config).anyMatch(hasFollowed));
+    return decided.with(mayFollow ? file : change.held());
   }
 
   private Map<LaneId, Integer> columnsOf(Config config) {
@@ -250,10 +362,10 @@ public final class LiveConfig implements Supplier<Config> {
     }
   }
 
-  private void refuse(String cause) {
-    var refusal = Optional.of(cause.substring(0, Math.min(cause.length(), REFUSAL_MAX_CHARS)));
+  private void note(Optional<String> cause) {
+    var refusal = cause.map(it -> it.substring(0, Math.min(it.length(), REFUSAL_MAX_CHARS)));
     if (refusal.equals(inForce.refusal)) return;
     inForce = new InForce(inForce.record, inForce.file, refusal);
-    LOG.log(System.Logger.Level.WARNING, "{0}{1}", REFUSES, refusal.get());
+    refusal.ifPresent(it -> LOG.log(System.Logger.Level.WARNING, "{0}{1}", REFUSES, it));
   }
 }

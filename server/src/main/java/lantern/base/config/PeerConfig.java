@@ -1,10 +1,28 @@
 package lantern.base.config;
 
+import java.util.Set;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
 
 /**
  * What a replica tells the others of its config.
  *
- * @param file the last valid one that it has read, taken up or not
+ * @param file the last valid one that it has read, taken up or not. Only 0.6.0 looks at it.
+ * @param unproven the homes for whose count of lanes it is no witness: see {@link LaneDisputes}
+ * @param disputed those of them that it refuses to serve
  */
-public record PeerConfig(Region region, ConfigRecord record, Config file) {}
+public record PeerConfig(
+    ReplicaId id,
+    Region region,
+    ConfigRecord record,
+    Config file,
+    Set<Region> unproven,
+    Set<Region> disputed) {
+  Config config() {
+    return record.config();
+  }
+
+  OrderStamps orders() {
+    return record.orders();
+  }
+}

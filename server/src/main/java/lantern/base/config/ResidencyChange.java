@@ -1,13 +1,8 @@
 package lantern.base.config;
 
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
@@ -32,67 +27,64 @@ record ResidencyChange(Topology from, Topology to) {
 
   List<String> widenings() {
     return to.regions().stream()
-        .filter(home -> !regionsJoining(home).isEmpty())
+        .filter(this::widens)
         .map(
             home ->
-                "the residency of %s widens: its events go to %s, though another replica's file bars that or a region has not answered"
+                "the residency of %s widens: its events go to %s"
                     .formatted(
                         home,
-                        regionsJoining(home).stream().map(Region::name).collect(joining(", "))))
+                        regionsJoining(home).isEmpty()
+                            ? "any region that is added later"
+                            : regionsJoining(home).stream()
+                                .map(Region::name)
+                                .collect(joining(", "))))
         .toList();
   }
 
-  boolean isAny() {
-    return !deletions().isEmpty() || !widenings().isEmpty();
+  /** The homes whose lists only an order can change so. */
+  List<Region> homes() {
+    return to.regions().stream().filter(it -> widens(it) || !regionsLeaving(it).isEmpty()).toList();
   }
 
   /**
-   * Lets each region keep what either file does.
+   * Lets each region keep what it does now. It gets no other home unless both files allow that.
    *
    * @param regions those of both files
    */
   Residency held(List<Region> regions) {
-    var writeOnly =
-        those(
-            regions,
-            region ->
-                newest(region).writeOnly().contains(region)
-                    && regions.stream().noneMatch(home -> takes(region, home)));
-    var lists = new HashMap<Region, Set<Region>>();
-    for (var home : regions) {
-      var list = those(regions, region -> takes(region, home));
-      var withNoList = those(regions, it -> !it.equals(home) && !writeOnly.contains(it));
-      // A home's first list bars nobody until the order, so until then it has none.
-      boolean isInForce = newest(home).hasList(home) && regionsLeaving(home).isEmpty();
-      if (isInForce || !list.equals(withNoList)) lists.put(home, list);
-    }
-    return new Residency(Map.copyOf(lists), writeOnly);
+    return Residency.of(regions, this::takes, this::hasList, this::staysWriteOnly);
+  }
+
+  private boolean takes(Region region, Region home) {
+    return from.keeps(region, home)
+        || (from.residency().allows(region, home) && to.residency().allows(region, home));
+  }
+
+  /** A home's first list bars nobody until the order, so until then it has none. */
+  private boolean hasList(Region home) {
+    return from.residency().hasList(home)
+        || (to.residency().hasList(home) && regionsLeaving(home).isEmpty());
+  }
+
+  private boolean staysWriteOnly(Region region) {
+    if (to.residency().writeOnly().contains(region)) return true;
+    boolean leavesToNoEffect = to.homesKeptIn(region).equals(List.of(region));
+    return from.residency().writeOnly().contains(region) && !leavesToNoEffect;
+  }
+
+  private boolean widens(Region home) {
+    return !regionsJoining(home).isEmpty()
+        || (from.residency().hasList(home) && !to.residency().hasList(home));
   }
 
   private List<Region> regionsLeaving(Region home) {
     return to.regions().stream().filter(it -> from.keeps(it, home) && !to.keeps(it, home)).toList();
   }
 
+  /** A list also bars the regions that are yet to come. */
   private List<Region> regionsJoining(Region home) {
     return to.regions().stream()
-        .filter(it -> AgreedLists.bars(from, it, home) && to.keeps(it, home))
+        .filter(it -> !from.residency().allows(it, home) && to.keeps(it, home))
         .toList();
-  }
-
-  /** No file lists both a new region and one that is being removed, so both files must agree. */
-  private boolean takes(Region region, Region otherHome) {
-    if (region.equals(otherHome)) return false;
-    return from.keeps(region, otherHome)
-        || to.keeps(region, otherHome)
-        || (from.residency().allows(region, otherHome) && to.residency().allows(region, otherHome));
-  }
-
-  /** That of the last file which lists the region. */
-  private Residency newest(Region region) {
-    return (to.has(region) ? to : from).residency();
-  }
-
-  private static Set<Region> those(List<Region> regions, Predicate<Region> isChosen) {
-    return regions.stream().filter(isChosen).collect(toUnmodifiableSet());
   }
 }

@@ -13,7 +13,9 @@ import lantern.node.admin.ReplicaState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "config", description = "Carry out a change of the config file that deletes data.")
+@Command(
+    name = "config",
+    description = "Carry out a change of the config file that waits for an order.")
 final class ConfigCommand {
   private static final Duration ROUND_GAP = Duration.ofMillis(500);
 
@@ -22,9 +24,9 @@ final class ConfigCommand {
 
   @Command(
       description = {
-        "Say what the changed config file deletes, and then delete it.",
+        "Say what the changed config file deletes or sends further, and then do that.",
         "Replicas take up a changed file by themselves. Only a shorter retention or max_hold, a"
-            + " narrower residency, or a removed region, waits for this order. It is safe to run this again.",
+            + " changed residency, or a removed region, waits for this order. It is safe to run this again.",
         Credentials.ADMIN_HELP
       })
   int apply(@Mixin ConfigOption configOption) throws InterruptedException {
@@ -35,13 +37,7 @@ final class ConfigCommand {
       var answers = await(client, config, hasFile);
       var others = states(answers).filter(hasFile.negate()).toList();
       if (!others.isEmpty()) {
-        for (var it : others) {
-          complain(
-              it.replica(),
-              it.configRefusal() == null
-                  ? "has another config file"
-                  : LiveConfig.REFUSES + it.configRefusal());
-        }
+        others.forEach(it -> complain(it.replica(), whyNot(it, config)));
         System.err.println(
             "lantern: nothing was applied. Every running replica must first take up this file.");
         return 1;
@@ -54,25 +50,35 @@ final class ConfigCommand {
         return 1;
       }
       pending.forEach(what -> System.out.println("Applying: " + Terminal.oneLine(what)));
+      // One that has come back meanwhile may have nothing pending only because its file is old.
+      var isDone = hasFile.and(it -> it.configPending().isEmpty());
       if (!pending.isEmpty()) {
         client.applyConfig(Credentials.forAdmin(config));
-        answers = await(client, config, it -> it.configPending().isEmpty());
+        answers = await(client, config, isDone);
       }
       var left =
-          answers.stream()
-              .filter(it -> it.state() == null || !it.state().configPending().isEmpty())
-              .toList();
+          answers.stream().filter(it -> it.state() == null || !isDone.test(it.state())).toList();
       if (left.isEmpty()) {
         System.out.println(pending.isEmpty() ? "Nothing is pending." : "Applied on every replica.");
         return 0;
       }
       left.forEach(
-          it -> complain(it.id(), Objects.requireNonNullElse(it.error(), "has not applied it")));
+          it ->
+              complain(
+                  it.id(),
+                  it.state() == null ? String.valueOf(it.error()) : whyNot(it.state(), config)));
       System.err.printf(
           "lantern: done on %d of %d replicas. Run this again once the others answer.%n",
           answers.size() - left.size(), answers.size());
       return 1;
     }
+  }
+
+  private static String whyNot(ReplicaState replica, Config config) {
+    if (replica.configRefusal() != null) return LiveConfig.REFUSES + replica.configRefusal();
+    return replica.configId().equals(config.id())
+        ? "has not applied it"
+        : "has another config file";
   }
 
   private static boolean narrowsResidency(Config config, List<String> pending) {

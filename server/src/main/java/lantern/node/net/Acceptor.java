@@ -141,7 +141,12 @@ final class Acceptor {
     channels.attach(channel, connection, framesOf.apply(connection));
     connection.connected(channel);
     var answer =
-        greeting.answer(releases.own(greeting.purpose()), self, channels.cluster, channels.homes());
+        greeting.answer(
+            releases.own(greeting.purpose()),
+            self,
+            channels.cluster,
+            channels.homes(),
+            channels.inForce());
     connection.send(releases.explained(answer, greeting).encode(), new byte[0]);
     connection.flush();
     return connection;

@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
@@ -38,6 +40,8 @@ final class Channels {
   private final Topology topology;
   private final List<Connection> unflushed = new ArrayList<>();
   private long complainAtNanos = System.nanoTime();
+  private volatile OptionalLong inForce = OptionalLong.empty();
+  private volatile BiConsumer<ReplicaId, OptionalLong> greetings = (_, _) -> {};
 
   Channels(Optional<PeerTls> tls, String cluster, Topology topology) {
     this.topology = topology;
@@ -66,6 +70,7 @@ final class Channels {
     // The oldest peer formats give no name.
     boolean isAncient = greeting.levels().equals(Greeting.Range.NONE);
     if (isAncient || greeting.cluster().equals(cluster)) {
+      greetings.accept(greeting.from(), greeting.inForce());
       return releases.fits(greeting, address) && agreesOnLanes(greeting, address);
     }
     strangers.refused(
@@ -73,11 +78,27 @@ final class Channels {
     return false;
   }
 
-  /** A roll call must reach a machine whose config file is wrong. */
+  /**
+   * A roll call, or a question of what is in force, must reach a machine whose config file is
+   * wrong.
+   */
   private boolean agreesOnLanes(Greeting greeting, String address) {
-    var conflict = greeting.homes().conflictWith(topology).filter(_ -> !greeting.isRollCall());
+    if (greeting.isRollCall() || greeting.purpose() == Greeting.IN_FORCE) return true;
+    var conflict = greeting.homes().conflictWith(topology);
     conflict.ifPresent(why -> releases.refuse(greeting, address, why));
     return conflict.isEmpty();
+  }
+
+  void greetWith(long inForceDigest) {
+    inForce = OptionalLong.of(inForceDigest);
+  }
+
+  OptionalLong inForce() {
+    return inForce;
+  }
+
+  void reportGreetingsTo(BiConsumer<ReplicaId, OptionalLong> listener) {
+    greetings = listener;
   }
 
   HomeSizes homes() {

@@ -79,7 +79,8 @@ final class Dialler {
             connection.peer(),
             channels.cluster,
             purpose,
-            channels.homes());
+            channels.homes(),
+            channels.inForce());
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(
         ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));

@@ -2,6 +2,7 @@ package lantern.node.net;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Service;
 import lantern.base.peer.WireReader;
@@ -14,11 +15,18 @@ import lantern.base.peer.WireWriter;
  * @param cluster the sender's {@code cluster} setting. Before 0.6.0 it could be empty.
  * @param purpose {@link #DATAGRAMS}, {@link #IN_FORCE}, or one more than the place of a {@link
  *     Service}
+ * @param inForce the digest of what the sender has in force. Empty up to 0.6.0.
  */
 record Greeting(
-    Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose, HomeSizes homes) {
+    Range levels,
+    ReplicaId from,
+    ReplicaId to,
+    String cluster,
+    long purpose,
+    HomeSizes homes,
+    OptionalLong inForce) {
   Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose) {
-    this(levels, from, to, cluster, purpose, HomeSizes.UNSTATED);
+    this(levels, from, to, cluster, purpose, HomeSizes.UNSTATED, OptionalLong.empty());
   }
 
   /**
@@ -40,7 +48,7 @@ record Greeting(
   /** The peer format is this, plus the floor. Formats 1 and 2 came before feature levels. */
   private static final int FORMATS_BEFORE_LEVELS = 2;
 
-  /** The purpose of an {@link InForceQuestion}. Those below it are left for services. */
+  /** The purpose of {@link InForceQuestions}. Those below it are left for services. */
   static final long IN_FORCE = 100;
 
   private static final long DATAGRAMS = 0;
@@ -81,8 +89,9 @@ record Greeting(
     return purpose == purposeOf(Optional.of(Service.ROLL_CALL));
   }
 
-  Greeting answer(Range own, ReplicaId self, String ownCluster, HomeSizes ownHomes) {
-    return new Greeting(own, self, from, ownCluster, purpose, ownHomes);
+  Greeting answer(
+      Range own, ReplicaId self, String ownCluster, HomeSizes ownHomes, OptionalLong ownInForce) {
+    return new Greeting(own, self, from, ownCluster, purpose, ownHomes, ownInForce);
   }
 
   byte[] encode() {
@@ -90,7 +99,9 @@ record Greeting(
     out.text(from.name()).text(to.name()).text(cluster).number(purpose);
     // Four retired fields, which 0.5.0 reads: a number, two texts and a list.
     out.int64(0).text("").text("").packed(List.<Integer>of(), out::int32);
-    return homes.write(out.number(levels.newest)).toBytes();
+    homes.write(out.number(levels.newest));
+    inForce.ifPresent(out::int64);
+    return out.toBytes();
   }
 
   static Greeting decode(byte[] frame) {
@@ -110,7 +121,8 @@ record Greeting(
     in.packed(in::int32);
     var levels = new Range(floor, in.hasMore() ? in.count() : floor);
     var homes = in.hasMore() ? HomeSizes.read(in) : HomeSizes.UNSTATED;
-    return new Greeting(levels, from, to, cluster, purpose, homes);
+    var inForce = in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty();
+    return new Greeting(levels, from, to, cluster, purpose, homes, inForce);
   }
 
   /** A name ends up in logs and on operators' terminals. */

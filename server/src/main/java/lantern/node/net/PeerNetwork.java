@@ -7,6 +7,8 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -71,9 +73,19 @@ public final class PeerNetwork implements Network, Datagrams {
     topology.become(config.topology(), System.nanoTime());
   }
 
-  /** Sets the answer to each {@link InForceQuestion}. Safe on any thread. */
-  public void answerWith(byte[] record) {
+  /**
+   * Sets the answer to {@link InForceQuestions}, and its digest for greetings. Safe on any thread.
+   *
+   * @param record empty to hang up with no answer
+   */
+  public void answerWith(byte[] record, long digest) {
     inForce = record;
+    channels.greetWith(digest);
+  }
+
+  /** The listener is given the digest in each peer's greeting, on the loop. */
+  public void reportGreetingsTo(BiConsumer<ReplicaId, OptionalLong> listener) {
+    channels.reportGreetingsTo(listener);
   }
 
   /** Has each gateway served by the next of these, which run on other threads. Call it first. */
@@ -182,6 +194,7 @@ public final class PeerNetwork implements Network, Datagrams {
     public void opened(Connection connection, Greeting greeting) {
       if (greeting.isForDatagrams()) datagrams.opened(connection);
       if (greeting.purpose() == Greeting.IN_FORCE) {
+        if (inForce.length == 0) connection.close();
         connection.send(inForce, new byte[0]);
         connection.flush();
       }

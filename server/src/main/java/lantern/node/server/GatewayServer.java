@@ -5,11 +5,12 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lantern.base.access.Origins;
@@ -18,17 +19,18 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
+import lantern.base.config.ConfigRecord;
 import lantern.base.config.HeapPlan;
-import lantern.base.config.InForceFile;
 import lantern.base.config.LiveConfig;
 import lantern.base.config.Notation;
 import lantern.base.config.PeerConfig;
 import lantern.base.meter.Meters;
 import lantern.base.serve.ServedTopics;
+import lantern.base.topic.Freshness.Standing;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.GatewayAdmin;
 import lantern.node.net.AddressBook;
-import lantern.node.net.InForceQuestion;
+import lantern.node.net.InForceQuestions;
 import lantern.node.net.NetworkReport;
 import lantern.slices.consume.FirstSearch;
 import lantern.slices.consume.Upstream;
@@ -46,6 +48,7 @@ public final class GatewayServer implements LiveConfig.Subject {
 
   private final Meters meters = new Meters(HeapPlan.ofThisGateway().bytes(HeapPlan.Budget.SUPPORT));
   private final Security security;
+  private final InForceQuestions questions;
   private final LinkThread<Upstream> links;
   private final FirstSearch search;
   private final ClientPort port;
@@ -58,10 +61,14 @@ public final class GatewayServer implements LiveConfig.Subject {
     String name = Notation.hostAndPort(adminAddress);
     this.security = Security.open(file);
     this.self = new ReplicaId(name);
-    var config = InForceFile.inherited(ask(file, List.of(region)), file, region).config();
-    this.live = new LiveConfig(config, file, region, Optional.empty());
+    this.questions = new InForceQuestions(file, self, security.peerTls(), AddressBook.none());
+    var replicas = questions.askAtStart(file, List.of(region));
+    var former = ConfigRecord.inherited(file, region, replicas);
+    this.live = new LiveConfig(former, file, region, Optional.empty(), replicas);
+    var config = live.get();
     security.adopt(config);
     topology = config.topology();
+    topology.dispute(live.disputedHomes());
     links = linksOf(config, region, name, security, this::census);
     var upstream = links.core;
     search = new FirstSearch(upstream);
@@ -72,7 +79,7 @@ public final class GatewayServer implements LiveConfig.Subject {
                 topology,
                 region,
                 new ServedTopics(System::nanoTime, upstream),
-                upstream,
+                this::standing,
                 upstream::publish,
                 upstream.seals(),
                 () -> notReady().isEmpty(),
@@ -122,7 +129,18 @@ public final class GatewayServer implements LiveConfig.Subject {
     var server = new GatewayServer(config, region, client, admin);
     Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
     LOG.log(System.Logger.Level.INFO, "a gateway of {0} started", region);
-    Server.reviewForEver(() -> server.live.review(file, server));
+    Server.reviewForEver(() -> server.review(file));
+  }
+
+  private void review(Supplier<Config> file) {
+    live.review(file, this);
+    topology.dispute(live.disputedHomes());
+  }
+
+  private Standing standing(Region home) {
+    return topology.isDisputed(home)
+        ? new Standing(OptionalLong.empty(), false)
+        : links.core.of(home);
   }
 
   /** It has no log. A file that lacks a voter only leaves it fewer replicas to choose from. */
@@ -137,12 +155,18 @@ public final class GatewayServer implements LiveConfig.Subject {
   }
 
   @Override
-  public List<PeerConfig> ask(Config file, Collection<Region> regions) {
-    return InForceQuestion.ask(file, regions, self, security.peerTls());
+  public void ask(Config inForce, List<Config.Replica> whom, Consumer<PeerConfig> answers) {
+    questions.ask(inForce, live.digest(), whom, answers);
   }
 
   @Override
-  public void adopt(Config next) {
+  public boolean hears(Region home) {
+    return standing(home).asOfNanos().isPresent();
+  }
+
+  @Override
+  public void adopt(ConfigRecord taken) {
+    var next = taken.config();
     security.adopt(next);
     links.adopt(next);
     topology.become(next.topology(), System.nanoTime());

@@ -33,6 +33,7 @@ import lantern.base.cluster.Voters;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.InForceFile;
+import lantern.base.config.LiveConfig;
 import lantern.base.config.PeerConfig;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
@@ -124,10 +125,13 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     return new Retention.Policy(config.retention().plus(Delivery.JUDGES_WITHIN), config.maxHold());
   }
 
-  /** Call it on one thread. */
-  void answerWith(PeerConfig next) {
-    if (!next.equals(told)) network.answerWith(InForceFile.answerOf(next));
+  /** Tells peers what is in force. Call it on the thread that reviews, after each review. */
+  void speakFor(LiveConfig live) {
+    var next = live.told();
+    if (told == null) network.reportGreetingsTo(live::greeted);
+    if (!next.equals(told)) network.answerWith(InForceFile.answerOf(next), live.digest());
     told = next;
+    topology.dispute(live.disputedHomes());
   }
 
   /** Waits for the core. The disk and the indexes must have every lane of the config by now. */
@@ -205,6 +209,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
 
   @Override
   public Standing of(Region home) {
+    if (topology.isDisputed(home)) return NEVER_HEARD;
     return standings.getOrDefault(home, topology.has(home) ? NEVER_HEARD : REMOVED);
   }
 
@@ -218,11 +223,11 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   }
 
   boolean canPublish(Region home) {
-    return reachable.contains(home);
+    return reachable.contains(home) && !topology.isDisputed(home);
   }
 
   boolean serves(LaneId lane) {
-    return served.contains(lane);
+    return served.contains(lane) && !topology.isDisputed(lane.home());
   }
 
   void noteOldGateways(boolean isAnyAttached) {

@@ -5,7 +5,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,6 +22,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
+import lantern.base.config.ConfigRecord;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.InForceFile;
 import lantern.base.config.LiveConfig;
@@ -34,7 +35,7 @@ import lantern.base.topic.Freshness;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.Admin;
 import lantern.node.net.AddressBook;
-import lantern.node.net.InForceQuestion;
+import lantern.node.net.InForceQuestions;
 import lantern.slices.consume.UpstreamReport;
 import lantern.storage.disk.Disk;
 import lantern.storage.index.IndexLimits;
@@ -66,6 +67,8 @@ public final class Server implements LiveConfig.Subject {
   /** The client port's. */
   private final Topology topology;
 
+  private final InForceQuestions questions;
+  private final Freshness freshness;
   private final Disk disk;
   private final Indexes indexes;
   private final RunningReplica replica;
@@ -80,15 +83,15 @@ public final class Server implements LiveConfig.Subject {
     var listed = file.replica(self);
     record = new InForceFile(data);
     security = Security.open(file, self);
-    var peers = ask(file, file.topology().regions());
-    var former =
-        record.former(file).orElseGet(() -> InForceFile.inherited(peers, file, listed.region()));
+    var addressFile = data.resolve("addresses");
+    var book = AddressBook.read(addressFile, hostsIn(file, record.read(file)), ADDRESS_WRITER);
+    questions = new InForceQuestions(file, self, security.peerTls(), book);
+    var peers = questions.askAtStart(file, file.topology().regions());
+    var former = FormerConfig.of(data, file, listed.region(), peers);
     live = new LiveConfig(former, file, listed.region(), Optional.of(self), peers);
     var config = live.get();
     security.adopt(config);
     topology = config.topology();
-    var addressFile = data.resolve("addresses");
-    var book = AddressBook.read(addressFile, hostsIn(config), ADDRESS_WRITER);
     var binding = new Binding(bindHost, book);
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
     disk = Disk.open(data, config.cluster(), self, topology, core::wake);
@@ -99,7 +102,7 @@ public final class Server implements LiveConfig.Subject {
             disk,
             listed.region(),
             topology,
-            config.retention(),
+            live.inForce().record().indexRetention(),
             IndexLimits.ofThisMachine(),
             core::wake);
     meters.watch(indexes::keys);
@@ -107,11 +110,12 @@ public final class Server implements LiveConfig.Subject {
     others = OtherColumns.start(config, self, disk.column(), security.peerTls(), book);
     replica =
         new RunningReplica(core, config, self, disk, indexes, others, security.peerTls(), book);
-    replica.answerWith(live.told());
+    replica.speakFor(live);
+    topology.dispute(live.disputedHomes());
     var taken = others.map(OtherColumns::upstream);
     var sources = Stream.concat(taken.stream(), Stream.of(indexes.topics()));
     var topics = new ServedTopics(System::nanoTime, sources.toArray(TopicSource[]::new));
-    Freshness freshness = taken.map(it -> it.beside(replica)).orElse(replica);
+    freshness = taken.map(it -> it.beside(replica)).orElse(replica);
     gateway =
         ClientPort.start(
             binding.of(listed.client()),
@@ -168,8 +172,13 @@ public final class Server implements LiveConfig.Subject {
   }
 
   @Override
-  public List<PeerConfig> ask(Config file, Collection<Region> regions) {
-    return InForceQuestion.ask(file, regions, self, security.peerTls());
+  public void ask(Config inForce, List<Config.Replica> whom, Consumer<PeerConfig> answers) {
+    questions.ask(inForce, live.digest(), whom, answers);
+  }
+
+  @Override
+  public boolean hears(Region home) {
+    return freshness.of(home).asOfNanos().isPresent();
   }
 
   @Override
@@ -184,9 +193,10 @@ public final class Server implements LiveConfig.Subject {
 
   /** From the disk outwards, so that no part is asked for a lane that those behind it lack. */
   @Override
-  public void adopt(Config next) throws IOException {
+  public void adopt(ConfigRecord taken) throws IOException {
+    var next = taken.config();
     disk.add(self, next.topology());
-    indexes.adopt(next.topology(), next.retention());
+    indexes.adopt(next.topology(), taken.indexRetention());
     security.adopt(next);
     replica.adopt(next);
     gateways.adopt(next);
@@ -194,8 +204,9 @@ public final class Server implements LiveConfig.Subject {
     topology.become(next.topology(), System.nanoTime());
   }
 
-  private static Set<String> hostsIn(Config config) {
-    return config.replicas().stream()
+  private static Set<String> hostsIn(Config file, Optional<ConfigRecord> former) {
+    return Stream.concat(Stream.of(file), former.map(ConfigRecord::config).stream())
+        .flatMap(config -> config.replicas().stream())
         .flatMap(Config.Replica::addresses)
         .map(InetSocketAddress::getHostString)
         .collect(Collectors.toSet());
@@ -225,8 +236,9 @@ public final class Server implements LiveConfig.Subject {
 
   private void review(Supplier<Config> file) {
     if (!isStopping) live.review(file, this);
-    record.save(live.inForce().record());
-    replica.answerWith(live.told());
+    replica.speakFor(live);
+    topology.dispute(live.disputedHomes());
+    record.save(live.told().record());
   }
 
   /** A config that is half taken up is no state to go on from. */

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -51,11 +52,15 @@ class InheritanceTest {
   }
 
   private static Config inherited(Config file, Config... neighbours) {
+    var id = new ReplicaId("s2");
     var answers =
         Stream.of(neighbours)
-            .map(it -> InForceFile.answerOf(new PeerConfig(ABROAD, new ConfigRecord(it, 0), it)))
-            .map(it -> InForceFile.parse(ABROAD, it).orElseThrow());
-    return InForceFile.inherited(answers.toList(), file, ABROAD).config();
+            .map(
+                it ->
+                    InForceFile.answerOf(
+                        new PeerConfig(id, ABROAD, ConfigRecord.known(it), it, Set.of(), Set.of())))
+            .map(it -> InForceFile.parse(id, ABROAD, it).orElseThrow());
+    return ConfigRecord.inherited(file, ABROAD, answers.toList()).config();
   }
 
   private static boolean isWide(Config config) {

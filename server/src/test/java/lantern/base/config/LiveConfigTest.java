@@ -9,10 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import org.junit.jupiter.api.Test;
@@ -93,8 +93,8 @@ class LiveConfigTest implements LiveConfig.Subject {
     assertEquals(2, before.pending().size());
     assertEquals(Duration.ofHours(2), live.get().maxHold());
 
-    assertFalse(live.apply(first.id()));
-    assertTrue(live.apply(Config.load(file).id()));
+    assertFalse(live.apply(first.id(), 1));
+    assertTrue(live.apply(Config.load(file).id(), 1));
     review();
     assertEquals(Config.load(file), live.get());
   }
@@ -102,7 +102,7 @@ class LiveConfigTest implements LiveConfig.Subject {
   @Test
   void anOrderIsSpentOnce() throws IOException {
     write(FILE.replace("1h", "1m"));
-    live.apply(Config.load(file).id());
+    live.apply(Config.load(file).id(), 1);
     review();
     write(FILE);
     write(FILE.replace("1h", "1m"));
@@ -115,10 +115,10 @@ class LiveConfigTest implements LiveConfig.Subject {
     assertTrue(refusal.contains(cause), refusal);
   }
 
-  private LiveConfig start() {
+  private LiveConfig start() throws IOException {
     var config = Config.load(file);
     return new LiveConfig(
-        record.former(config).map(ConfigRecord::config).orElse(config),
+        record.read(config).map(ConfigRecord::config).orElse(config),
         config,
         new Region("a"),
         Optional.of(new ReplicaId("a1")));
@@ -135,8 +135,11 @@ class LiveConfigTest implements LiveConfig.Subject {
   }
 
   @Override
-  public List<PeerConfig> ask(Config config, Collection<Region> regions) {
-    return List.of();
+  public void ask(Config config, List<Config.Replica> whom, Consumer<PeerConfig> answers) {}
+
+  @Override
+  public boolean hears(Region home) {
+    return true;
   }
 
   @Override
@@ -150,7 +153,7 @@ class LiveConfigTest implements LiveConfig.Subject {
   }
 
   @Override
-  public void adopt(Config next) {
-    adopted.add(next);
+  public void adopt(ConfigRecord next) {
+    adopted.add(next.config());
   }
 }

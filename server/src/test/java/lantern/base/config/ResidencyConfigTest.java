@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import lantern.base.cluster.Region;
+import lantern.node.server.FormerConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +58,7 @@ class ResidencyConfigTest {
   }
 
   @Test
-  void untilTheOrderEachRegionKeepsWhatEitherFileLetsIt() throws IOException {
+  void untilTheOrderEachRegionKeepsWhatItHasAndGainsNothingThatWasBarred() throws IOException {
     var random = new SplittableRandom(1);
     for (int round = 0; round < 300; round++) {
       var from = draw(random);
@@ -68,17 +69,14 @@ class ResidencyConfigTest {
         for (var home : held.topology().regions()) {
           Predicate<Config> knows = it -> it.topology().has(region) && it.topology().has(home);
           Predicate<Config> allows = it -> it.residency().allows(region, home);
-          boolean isKept =
-              (knows.test(from) || knows.test(to))
-                  ? knows.and(allows).test(from) || knows.and(allows).test(to)
-                  : allows.test(from) && allows.test(to);
+          boolean isKept = knows.and(allows).test(from) || (allows.test(from) && allows.test(to));
           assertEquals(isKept, allows.test(held), home + " in " + region + " of " + change);
         }
       }
-      assertEquals(change.deletions().isEmpty(), held.equals(to), change.toString());
+      assertEquals(change.pending().isEmpty(), held.equals(to), change.toString());
       var record = new InForceFile(folder);
-      record.save(new ConfigRecord(held, 0));
-      var afterRestart = new ConfigChange(record.former(to).orElseThrow().config(), to);
+      record.save(ConfigRecord.known(held));
+      var afterRestart = new ConfigChange(record.read(to).orElseThrow().config(), to);
       assertEquals(held, afterRestart.held());
       assertEquals(change.deletions(), afterRestart.deletions());
     }
@@ -88,7 +86,7 @@ class ResidencyConfigTest {
   void aFolderOfTheLastReleaseLosesNothingBeforeAnOrder() throws IOException {
     var file = load("residency: {eu: [lisbon]}");
     Files.createDirectory(folder.resolve("index"));
-    var former = new InForceFile(folder).former(file).orElseThrow().config();
+    var former = FormerConfig.of(folder, file, new Region("eu"), List.of()).config();
     assertEquals(
         List.of(
             LiveConfig.narrowing(new Region("eu"))

@@ -56,10 +56,10 @@ class ColumnOrderTest {
   }
 
   /** What is in force once a process starts with a file, on a folder that recalls another. */
-  private Config start(Config former, Config file) {
+  private Config start(Config former, Config file) throws IOException {
     var record = new InForceFile(folder);
-    record.save(new ConfigRecord(former, 0));
-    return new LiveConfig(record.former(file).orElseThrow().config(), file, LARGE, Optional.empty())
+    record.save(ConfigRecord.known(former));
+    return new LiveConfig(record.read(file).orElseThrow().config(), file, LARGE, Optional.empty())
         .get();
   }
 

@@ -170,7 +170,7 @@ class ResidencyTest {
   }
 
   @Test
-  void aNarrowerListWaitsForAnOrderAndAWiderOneDoesNot() {
+  void aNarrowerListWaitsForAnOrderAndSoDoesAWiderOne() {
     var files = new ConfigFiles(plan(Settings.of(1, 1, 2)));
     var open = files.listing(world.machines, ofMinutes(10));
     var narrow = open.with(NARROW);
@@ -197,6 +197,9 @@ class ResidencyTest {
     assertEquals(List.of(), judge.filesOf(HOME, in(UNLISTED)));
 
     world.hosts().forEach(host -> files.give(host, () -> open));
+    world.runFor(ofSeconds(10));
+    assertFalse(gateway.running().keeps(HOME) || in(UNLISTED).running().keeps(HOME));
+    files.apply(open);
     world.runUntil(
         "all take it up", () -> world.hosts().stream().allMatch(it -> it.running().keeps(HOME)));
     Auditor.readEverything(world.settle());

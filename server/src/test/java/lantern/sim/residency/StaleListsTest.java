@@ -52,6 +52,9 @@ class StaleListsTest {
     assertNoLeak();
     assertTrue(files.inForce(abroad).pending().getFirst().contains("lisbon widens"));
     give(world.machines, wide);
+    assertNoLeak();
+    files.apply(wide);
+    world.runFor(ofSeconds(3));
     assertTrue(world.machines.stream().allMatch(this::isWide));
   }
 

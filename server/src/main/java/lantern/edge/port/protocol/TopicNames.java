@@ -14,6 +14,11 @@ public record TopicNames(Topology topology, Region region) {
     if (topic.isHidden()) {
       throw new Refusal(ErrorCode.BAD_TOPIC, "the segment _lantern is the server's; use another");
     }
+    if (topology.isDisputed(topic.home())) {
+      throw new Refusal(
+          ErrorCode.NOT_READY,
+          "this process and others disagree on that home's count of lanes; see `lantern status`");
+    }
     if (serves(topic.home())) return topic;
     if (topology.has(topic.home())) throw wrongRegion(topic.home());
     String advice = "a topic starts with its home, one of " + topology.regions();

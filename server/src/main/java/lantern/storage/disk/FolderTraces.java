@@ -1,0 +1,40 @@
+package lantern.storage.disk;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import lantern.base.cluster.FeatureLevel;
+import lantern.base.cluster.Region;
+
+/** What a data folder shows before it is opened. Nothing is written. */
+public final class FolderTraces {
+  private static final String LANES = "lanes";
+
+  private FolderTraces() {}
+
+  public static FeatureLevel floor(Path folder) throws IOException {
+    var floor = FeatureLevel.BASE;
+    for (String name : Identity.FILES) {
+      var file = folder.resolve(LANES).resolve(name);
+      if (!Files.exists(file)) continue;
+      var body = Envelope.open(ByteBuffer.wrap(Files.readAllBytes(file)));
+      if (body.isPresent()) floor = floor.max(Identity.floorOf(body.get().getInt()));
+    }
+    return floor;
+  }
+
+  /** The homes of which it has a segment. */
+  public static Set<Region> homes(Path folder) throws IOException {
+    if (Files.notExists(folder.resolve(LANES))) return Set.of();
+    try (var files = Files.list(folder.resolve(LANES))) {
+      return files
+          .flatMap(it -> SegmentName.parse(it.getFileName().toString()).stream())
+          .map(SegmentName::home)
+          .collect(toUnmodifiableSet());
+    }
+  }
+}

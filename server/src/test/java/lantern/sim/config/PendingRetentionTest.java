@@ -1,0 +1,158 @@
+package lantern.sim.config;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import lantern.base.admission.Outcome;
+import lantern.base.config.Config;
+import lantern.base.config.ConfigRecord;
+import lantern.base.topic.Topic;
+import lantern.node.replica.Controls.Change;
+import lantern.sim.ConfigFiles;
+import lantern.sim.Machine;
+import lantern.sim.Settings;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Ten minutes are in force, and the config file says three seconds. */
+class PendingRetentionTest {
+  @AutoClose private World world;
+  private ConfigFiles files;
+  private Config typo;
+  private Machine first;
+  private List<Topic> topics;
+
+  @Test
+  void newcomersThatHeardNobodyAtTheirStartExpireNothingOnceTheOldReplicaStops() {
+    plan(3);
+    files.start(first, files.listing(List.of(first), ofMinutes(10)));
+    storeWithKeys();
+    give(List.of(first));
+    var newcomers = world.machines.subList(1, 3);
+    var heal = world.isolate(List.of(first));
+    newcomers.forEach(it -> files.start(it, typo));
+    heal.run();
+    for (var it : newcomers) {
+      world.runUntil(
+          "it votes",
+          () -> {
+            world
+                .runFor(ofSeconds(1))
+                .machines
+                .forEach(via -> via.process.change(new Change.Add(it.id)));
+            return first.process.report().groups().stream()
+                .allMatch(group -> !group.isChanging() && group.voters().contains(it.id));
+          });
+    }
+    world.settle();
+
+    first.kill();
+    world.runFor(ofSeconds(15)).requireProgress(newcomers);
+    assertEquals(List.of(), expired());
+  }
+
+  @Test
+  void aReplacedDiskThatHeardNobodyAtItsStartStoresNoRetryTwice() {
+    startWithTheTypoPending(3);
+    world.runFor(ofSeconds(15));
+    var replaced = world.machines.getLast();
+    var heal = world.isolate(List.of(replaced));
+    files.startWithNoRecord(replaced.wipe(), typo);
+    var answer = files.silence(replaced);
+    heal.run();
+    world.settle().runFor(ofSeconds(15));
+    answer.run();
+    world.runFor(ofSeconds(15));
+    assertTrue(
+        topics.stream().anyMatch(it -> world.leaders(it.lane(world.topology)).contains(replaced)));
+
+    var heads = topics.stream().map(world.judge::head).toList();
+    storeWithKeys();
+    assertEquals(heads, topics.stream().map(world.judge::head).toList());
+  }
+
+  @Test
+  void aHomeThatHasLostItsRecordExpiresNothingUntilAnOrder() {
+    startWithTheTypoPending(1);
+    loseTheRecord();
+    assertEquals(List.of(), expiredAfterAWhile());
+
+    files.apply(typo);
+    assertEquals(topics, expiredAfterAWhile());
+  }
+
+  @Test
+  void anotherRegionGivesItTheRecordBack() {
+    startWithTheTypoPending(1, 1);
+    var before = files.record(first);
+    loseTheRecord();
+    assertEquals(List.of(), expiredAfterAWhile());
+    assertEquals(before, files.record(first));
+  }
+
+  @Test
+  void aBackupFromBeforeTheOrderDoesNotTakeItBack() {
+    startWithTheTypoPending(3);
+    var restored = world.machines.getLast();
+    var backup = restored.snapshot();
+    var record = files.record(restored);
+    files.apply(typo);
+    world.runFor(ofSeconds(5));
+
+    files.start(restored.restore(backup), typo, record);
+    world.settle().runFor(ofSeconds(8));
+    world.machines.forEach(it -> assertEquals(typo, files.inForce(it).config()));
+  }
+
+  private void plan(Integer... sizes) {
+    world =
+        new World(Settings.of(sizes).withLanes(8).withRetention(ofSeconds(3), ofMinutes(30)), 1);
+    files = new ConfigFiles(world);
+    typo = files.listing(world.machines, ofSeconds(3));
+    first = world.machines.getFirst();
+    topics = world.topics.stream().filter(it -> it.home().equals(first.region)).toList();
+  }
+
+  private void startWithTheTypoPending(Integer... sizes) {
+    plan(sizes);
+    world.machines.forEach(it -> files.start(it, files.listing(world.machines, ofMinutes(10))));
+    storeWithKeys();
+    give(world.machines);
+  }
+
+  private void give(List<Machine> machines) {
+    machines.forEach(it -> files.give(it, () -> typo));
+    world.runFor(ofSeconds(8));
+  }
+
+  private void loseTheRecord() {
+    var onDisk = Set.copyOf(world.topology.regions());
+    files.start(first.kill(), typo, ConfigRecord.lost(typo, first.region, onDisk));
+  }
+
+  private void storeWithKeys() {
+    for (var topic : topics) {
+      world.runUntil(
+          "it is stored",
+          () -> {
+            var draft = world.author.draft(topic, "key of " + topic, OptionalLong.empty());
+            return world.publish(first, List.of(draft)).getFirst() instanceof Outcome.Stored;
+          });
+    }
+  }
+
+  private List<Topic> expiredAfterAWhile() {
+    world.runFor(ofSeconds(20));
+    return expired();
+  }
+
+  private List<Topic> expired() {
+    return topics.stream().filter(topic -> world.judge.hasExpired(topic, 1)).toList();
+  }
+}
