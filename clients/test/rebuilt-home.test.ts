@@ -2,17 +2,35 @@ import { equal, match } from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
-import { test } from 'node:test';
+import { type TestContext, test } from 'node:test';
 import { signToken, until } from './cluster.ts';
 import { Machines } from './machines.ts';
 
-test('the only home revives no revoked token when it is rebuilt', async (t) => {
+async function oneMachineWithAuth(t: TestContext) {
   const machines = await Machines.create(t, 'lisbon-1');
   const secret = randomBytes(32).toString('hex');
   const file = join(machines.folder, 'lantern.yaml');
   const config = JSON.parse(readFileSync(file, 'utf8'));
   writeFileSync(join(machines.folder, 'jwt.key'), secret, { mode: 0o600 });
   writeFileSync(file, JSON.stringify({ ...config, auth: { hmac_secret_file: 'jwt.key' } }));
+  return { machines, secret, config };
+}
+
+test('forming succeeds, though it voids the token of the command', async (t) => {
+  const { machines, secret } = await oneMachineWithAuth(t);
+  const claims = { sub: 'op', iat: Math.floor(Date.now() / 1000) - 60, lantern: { admin: true } };
+  const token = signToken(secret, 3600, claims);
+  const form = async () => (await machines.run('form', { LANTERN_TOKEN: token })).code;
+  await machines.start('lisbon-1');
+  equal(await form(), 0);
+  const headers = { authorization: `Bearer ${token}` };
+  const listHomes = () => fetch(`${machines.client('lisbon-1')}/v1/homes`, { headers });
+  await until('the token is void', async () => (await listHomes()).status === 401);
+  equal(await form(), 0);
+});
+
+test('the only home revives no revoked token when it is rebuilt', async (t) => {
+  const { machines, secret, config } = await oneMachineWithAuth(t);
   const issued = (secondsAgo: number) =>
     signToken(secret, 3600, {
       sub: 'eve',

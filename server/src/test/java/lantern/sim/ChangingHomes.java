@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
 import lantern.base.identity.TokenId;
 import lantern.edge.revocation.Revocation;
@@ -58,8 +60,7 @@ final class ChangingHomes {
     world.in(1).forEach(it -> backups.put(it, it.snapshot()));
     steps(STEPS / 4);
 
-    restart(world.machines, null);
-    world.addGateway(homes.get(2));
+    addThird();
     steps(STEPS / 4);
     restart(world.gateways, null);
     steps(STEPS / 4);
@@ -70,6 +71,20 @@ final class ChangingHomes {
     world.runUntil(
         "every token is served or out",
         () -> revoker.holders.stream().allMatch(it -> it.isOut() || it.hasEveryTopic()));
+  }
+
+  /** The older gateways do not get the file yet. */
+  private void addThird() {
+    var third = homes.get(2);
+    boolean isWriteOnly = world.random.nextInt(3) == 0;
+    if (isWriteOnly) world.restrict(new Residency(Map.of(), Set.of(third)));
+    restart(world.machines, null);
+    world.addGateway(third);
+    if (!isWriteOnly) return;
+    // It hears no older home, so it voids the tokens from before it has formed.
+    revoker.forgottenSecond = Long.MAX_VALUE;
+    world.runUntil("the third home forms", world.in(third).getFirst().process::isReady);
+    revoker.forgottenSecond = NANOSECONDS.toSeconds(world.time.nowNanos()) + 1;
   }
 
   private void steps(int count) {

@@ -123,8 +123,8 @@ public final class Revoker {
     };
   }
 
-  /** What the admin port of that host would be told of a token, within 3 s. */
-  public Ruling ruleOnOperator(Host host, TokenId id, Use use) {
+  /** What a request with that token may do in the host's own home. */
+  public Ruling ruleOn(Host host, TokenId id, Use use) {
     var rulings = new ArrayList<Ruling>();
     portOf(host.running()).requests().ruleSoon(id, host.region, use, rulings::add);
     world.time.run(SECONDS.toNanos(3), () -> !rulings.isEmpty());

@@ -24,6 +24,10 @@ public final class TokenHolder implements Outlet {
   public int uses;
 
   public int refusals;
+
+  /** Subscriptions that were ended, though its connection was not. */
+  public int interruptions;
+
   public final Set<Region> homesUsed = new HashSet<>();
   public final Set<Region> homesWritten = new HashSet<>();
 
@@ -60,6 +64,17 @@ public final class TokenHolder implements Outlet {
     return world.topics.stream().filter(it -> homes.contains(it.home())).toList();
   }
 
+  /** Shows its token again on the open connection. */
+  public void renew() {
+    var earlier = pass;
+    guard();
+    earlier.close();
+  }
+
+  private void guard() {
+    pass = revoker.portOf(process).revocations().guard(id, session, _ -> revoked());
+  }
+
   public void disconnect() {
     if (session == null) return;
     session.close();
@@ -77,7 +92,7 @@ public final class TokenHolder implements Outlet {
     if (session != null) return;
     process = next;
     session = process.delivery().open(this, process.nowNanos());
-    pass = revoker.portOf(process).revocations().guard(id, session, _ -> revoked());
+    guard();
     var opened = session;
     topicsHere().forEach(topic -> subscribe(opened, topic));
   }
@@ -116,11 +131,9 @@ public final class TokenHolder implements Outlet {
   private void served(Topic topic) {
     uses++;
     isOut = false;
-    boolean isNew = subscribed.add(topic);
+    subscribed.add(topic);
     homesUsed.add(topic.home());
-    // The promise bounds an open subscription by the reported lag, and there may be none.
-    if (isNew || process.standing(topic.home()).asOfNanos().isPresent())
-      revoker.served(process, id, topic.home());
+    revoker.served(process, id, topic.home());
   }
 
   @Override
@@ -132,7 +145,7 @@ public final class TokenHolder implements Outlet {
       case Frame.Failure failure -> {
         var topic = Topic.parse(failure.topic()).orElseThrow();
         var current = session;
-        subscribed.remove(topic);
+        if (subscribed.remove(topic)) interruptions++;
         world.time.after(RETRY_NANOS, () -> subscribe(current, topic));
       }
       default -> {}

@@ -156,10 +156,15 @@ public final class Session extends Bag.Member {
     subscriptions.awaitClearance();
   }
 
-  /** Says which homes are known not to have revoked its token. Other homes are not ready. */
+  /** Says which homes are known not to have revoked its token. It can subscribe to no others. */
   public void clear(Predicate<Region> homes) {
     subscriptions.clear(homes);
     if (requests.size() > 0) askForTurn();
+  }
+
+  /** Ends its subscriptions to the other homes, whose revoked tokens are not known. */
+  public void keepHomes(Predicate<Region> homes) {
+    subscriptions.keepHomes(homes);
   }
 
   /** Requests not yet taken up. The caller bounds them, by reading no more from the client. */

@@ -56,6 +56,9 @@ final class Subscriptions {
   void clear(Predicate<Region> homes) {
     cleared = homes;
     awaitsClearance = false;
+  }
+
+  void keepHomes(Predicate<Region> homes) {
     keepOnly(topic -> homes.test(topic.home()), Subscriptions::notCleared);
   }
 

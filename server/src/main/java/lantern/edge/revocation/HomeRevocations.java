@@ -3,12 +3,8 @@ package lantern.edge.revocation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.SequencedSet;
-import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.identity.RevocationKey.Claim;
 import lantern.base.topic.Freshness.Standing;
@@ -19,12 +15,7 @@ import lantern.edge.revocation.HeadFollowers.Stage;
 import lantern.edge.revocation.RequestPasses.Use;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Follows one home's notices, and makes up for those that it missed by looking up keys' heads.
- *
- * <p>A head is raised before its notice is sent, but may be in a lane that arrives later. So a head
- * is followed until all the home's lanes are known to be past the moment when it was first read.
- */
+/** Follows one home's notices, and makes up for those that it missed by looking up keys' heads. */
 final class HomeRevocations {
   /** While the copy is further behind than this, the home is asked whether it lacks a notice. */
   private static final long ASK_AFTER_NANOS = SECONDS.toNanos(1);
@@ -34,56 +25,6 @@ final class HomeRevocations {
 
   /** After a start or a cut, a process has this long to reach a home, before failing excuses it. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(10);
-
-  /** Two replicas may date one copy this far apart. */
-  private static final long SAME_AGE_NANOS = SECONDS.toNanos(1);
-
-  /** One key's head in this home. */
-  final class Lookup {
-    /** The key's passes have no answer for this home until it is open. */
-    private final boolean isAwaited;
-
-    private final KeyInUse user;
-    private final Followed head;
-    private long openedNanos;
-
-    /** It was answered from a copy that had gone back, and has yet to catch up. */
-    private boolean isStale;
-
-    private Lookup(KeyInUse user, boolean isAwaited) {
-      this.user = user;
-      this.isAwaited = isAwaited;
-      this.head = all.heads.of(Revocation.topicOf(region, user.key), (seq, _) -> take(seq));
-    }
-
-    boolean isWorthWaitingFor() {
-      return isAwaited && head.stage() == Stage.FETCHING;
-    }
-
-    boolean leavesUnknown(Region home) {
-      return region.equals(home)
-          && (isStale || isWorthWaitingFor() || head.stage() == Stage.REFUSED);
-    }
-
-    void close() {
-      head.close();
-      opened.remove(this);
-      user.lookups = user.lookups.stream().filter(it -> !it.equals(this)).toList();
-    }
-
-    Region home() {
-      return region;
-    }
-
-    private void take(long before) {
-      if (opened.add(this)) {
-        openedNanos = all.nowNanos();
-        isStale = isSetBack(all.freshness.of(region));
-        hasStaleLookups |= isStale;
-      }
-      all.raise(user, before);
-    }
-  }
 
   /** The highest {@code before} that the home has stored for one claim. */
   private final class Highest {
@@ -107,16 +48,13 @@ final class HomeRevocations {
   private final Revocations all;
   private final List<Followed> followed = new ArrayList<>();
   private final List<Highest> highest = Claim.BOTH.stream().map(Highest::new).toList();
-  private final SequencedSet<Lookup> opened = new LinkedHashSet<>();
+  private final HomeLookups lookups;
   private final NoticeCount sent;
   private final long startedNanos;
   private long openedNanos;
   private long triesFromNanos;
   private long provenNanos;
-  private boolean hasStaleLookups;
-
-  /** The freshest that the copy has ever been here. */
-  private OptionalLong bestAsOfNanos = OptionalLong.empty();
+  private boolean hadBoundedLag;
 
   /** The process can answer for its topics, though perhaps from an old disk. */
   private boolean isOpen;
@@ -143,6 +81,7 @@ final class HomeRevocations {
     this.all = all;
     this.startedNanos = all.nowNanos();
     this.provenNanos = startedNanos;
+    this.lookups = new HomeLookups(region, all);
     this.sent = new NoticeCount(region, all);
     followed.add(all.heads.of(Revocation.noticesOf(region), this::takeNotice));
     for (Highest one : highest) {
@@ -155,6 +94,21 @@ final class HomeRevocations {
   /** A copy that is cut off may be read: it lacks the home's newer events too. */
   boolean isKnownFor(Use use) {
     return isCurrent || (use.takesALaggingCopy() && isReadable && !hasJustHealed());
+  }
+
+  /** Whether its lag bounds the revocations that it may lack, so that subscriptions may go on. */
+  boolean hasBoundedLag() {
+    var bestAsOfNanos = lookups.bestAsOfNanos();
+    return isCurrent
+        || (bestAsOfNanos.isPresent() && all.nowNanos() - bestAsOfNanos.getAsLong() <= PROOF_NANOS)
+        || all.freshness.of(region).asOfNanos().isPresent();
+  }
+
+  /** True once, each time that {@link #hasBoundedLag} ceases to hold. */
+  boolean takeLossOfBound() {
+    boolean had = hadBoundedLag;
+    hadBoundedLag = hasBoundedLag();
+    return had && !hadBoundedLag;
   }
 
   /** When it last had proof that it lacked no revocation, or else when it started. */
@@ -172,18 +126,26 @@ final class HomeRevocations {
 
   /** It has forgotten no revocation of a token that was issued in this second or later. */
   long remembersFromSecond() {
-    long second = wasReadable ? 0 : Long.MAX_VALUE;
+    if (!wasReadable) return Long.MAX_VALUE;
+    return Math.max(followedSecond(), lookups.newestEpoch().second());
+  }
+
+  private long followedSecond() {
+    long second = 0;
     for (Followed one : followed) second = Math.max(second, one.epoch().second());
     return second;
   }
 
   /** Whether the copy has had all that the home stored before that second. */
   boolean wasHeardSince(long second) {
+    var bestAsOfNanos = lookups.bestAsOfNanos();
     return isCurrent
         || (bestAsOfNanos.isPresent() && all.secondAt(bestAsOfNanos.getAsLong()) >= second);
   }
 
   boolean voidsOlderTokens() {
+    if (lookups.newestEpoch().second() > followedSecond()
+        && lookups.newestEpoch().voidsOlderTokens()) return true;
     for (Followed one : followed) if (!one.epoch().voidsOlderTokens()) return false;
     return true;
   }
@@ -196,15 +158,7 @@ final class HomeRevocations {
   }
 
   void lookUp(KeyInUse user, boolean isAwaited) {
-    for (Lookup earlier : user.lookups) {
-      if (!earlier.home().equals(region)) continue;
-      if (earlier.isAwaited || !isAwaited) return;
-      earlier.close();
-    }
-    var lookup = new Lookup(user, isAwaited);
-    user.lookups = Stream.concat(user.lookups.stream(), Stream.of(lookup)).toList();
-    all.meters.lookups.increment();
-    lookup.head.open();
+    lookups.lookUp(user, isAwaited);
   }
 
   /** Call it after the heads have taken their news. */
@@ -228,12 +182,9 @@ final class HomeRevocations {
    */
   void settle(Standing standing) {
     if (isOpen) judge(standing);
-    if (!isSetBack(standing)) noteLevel(standing);
-    if (!isOpen || (hasGap && !Certainty.covers(standing, gapNanos))) return;
-    hasGap = false;
-    while (!opened.isEmpty() && Certainty.covers(standing, opened.getFirst().openedNanos)) {
-      opened.getFirst().close();
-    }
+    if (isOpen && Certainty.covers(standing, gapNanos)) hasGap = false;
+    if (lookups.takeNeedToRepeat(standing)) highest.forEach(one -> one.isNews = true);
+    lookups.settle(standing, hasGap || all.recent.hasOverflowed());
   }
 
   void noteUnready() {
@@ -245,23 +196,8 @@ final class HomeRevocations {
   void close() {
     followed.forEach(Followed::close);
     for (KeyInUse user : all.keysInUse()) {
-      for (Lookup lookup : user.lookups) if (lookup.home().equals(region)) lookup.close();
+      for (var lookup : user.lookups) if (lookup.home().equals(region)) lookup.close();
     }
-  }
-
-  /** A gateway goes back with a replica that was restored, or when it moves to one that lags. */
-  private boolean isSetBack(Standing standing) {
-    if (bestAsOfNanos.isEmpty()) return false;
-    return standing.asOfNanos().isEmpty()
-        || bestAsOfNanos.getAsLong() - standing.asOfNanos().getAsLong() > SAME_AGE_NANOS;
-  }
-
-  private void noteLevel(Standing standing) {
-    if (bestAsOfNanos.isEmpty()
-        || standing.asOfNanos().orElseThrow() - bestAsOfNanos.getAsLong() > 0)
-      bestAsOfNanos = standing.asOfNanos();
-    if (hasStaleLookups) opened.forEach(lookup -> lookup.isStale = false);
-    hasStaleLookups = false;
   }
 
   private boolean hasJustHealed() {

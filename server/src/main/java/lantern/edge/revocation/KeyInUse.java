@@ -18,7 +18,7 @@ final class KeyInUse {
   long coveredFrom = Long.MAX_VALUE;
 
   /** At most one for each home. It is replaced and never changed. */
-  List<HomeRevocations.Lookup> lookups = List.of();
+  List<HomeLookups.Lookup> lookups = List.of();
 
   // Nearly every key has one pass, and that takes no set.
   private @Nullable Pass first;
@@ -52,9 +52,12 @@ final class KeyInUse {
   }
 
   List<Pass> voidPasses() {
+    return passes().stream().filter(Pass::isRevoked).toList();
+  }
+
+  List<Pass> passes() {
     var passes = new ArrayList<Pass>(others == null ? List.of() : others);
     if (first != null) passes.add(first);
-    passes.removeIf(pass -> !pass.isRevoked());
     return passes;
   }
 }

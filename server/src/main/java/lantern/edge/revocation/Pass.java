@@ -25,6 +25,9 @@ public abstract class Pass {
 
   abstract void revoked();
 
+  /** Nothing bounds any longer how late that home's revocations come. */
+  void doubt(Region home) {}
+
   /** Closing it twice is harmless. */
   public final void close() {
     revocations.close(this);

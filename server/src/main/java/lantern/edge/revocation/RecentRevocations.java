@@ -14,6 +14,7 @@ final class RecentRevocations {
   private final long maxRows;
   private long lackedOfUsers;
   private long lackedOfTokens;
+  private boolean hasOverflowed;
 
   RecentRevocations(long maxBytes) {
     this.maxRows = maxBytes / ROW_BYTES;
@@ -23,8 +24,13 @@ final class RecentRevocations {
     var key = revocation.key();
     rows.putLast(key, Math.max(revocation.before(), before(key)));
     if (rows.size() <= maxRows) return;
+    hasOverflowed = true;
     var oldest = rows.pollFirstEntry();
     mayLack(oldest.getKey().claim(), oldest.getValue());
+  }
+
+  boolean hasOverflowed() {
+    return hasOverflowed;
   }
 
   /** 0 if it has no row. */

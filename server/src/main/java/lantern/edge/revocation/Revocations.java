@@ -117,7 +117,13 @@ public final class Revocations {
         new Pass(this, id, PATIENCE_NANOS) {
           @Override
           void judged() {
+            session.keepHomes(home -> mayGoOn(home, this));
             session.clear(home -> knows(home, Use.READING));
+          }
+
+          @Override
+          void doubt(Region home) {
+            session.keepHomes(other -> !other.equals(home));
           }
 
           @Override
@@ -146,6 +152,7 @@ public final class Revocations {
     if (homes.isEmpty()) return;
     if (nowNanos - tickedNanos >= Delivery.TICK.toNanos() / 2) tick();
     else takeNews();
+    homes.forEach(this::reviewBound);
     while (!waiting.isEmpty() && !mustWait(waiting.getFirst())) waiting.removeFirst().judged();
   }
 
@@ -170,10 +177,27 @@ public final class Revocations {
   boolean knows(Region region, Pass pass, Use use) {
     if (!(homes.get(region) instanceof HomeRevocations home)) return false;
     return mayRepair(home, pass.id, use)
-        || (home.isKnownFor(use)
-            && pass.isAnsweredBy(region)
-            && !needsSecondOpinion(pass.id)
-            && isVouchedFor(pass, home));
+        || (home.isKnownFor(use) && isAnswered(pass, region, home));
+  }
+
+  /** A renewed token keeps its subscriptions, however far behind their home is. */
+  private boolean mayGoOn(Region region, Pass pass) {
+    return !pass.id.isRevocable()
+        || (homes.get(region) instanceof HomeRevocations home
+            && home.hasBoundedLag()
+            && isAnswered(pass, region, home));
+  }
+
+  private boolean isAnswered(Pass pass, Region region, HomeRevocations home) {
+    return home.isOpen()
+        && pass.isAnsweredBy(region)
+        && !needsSecondOpinion(pass.id)
+        && isVouchedFor(pass, home);
+  }
+
+  private void reviewBound(Region region, HomeRevocations home) {
+    if (!home.takeLossOfBound()) return;
+    for (KeyInUse user : List.copyOf(inUse.values())) user.passes().forEach(it -> it.doubt(region));
   }
 
   /** A home that is down cannot say whom it has revoked, and stays down until it is repaired. */
@@ -236,7 +260,7 @@ public final class Revocations {
     for (KeyInUse user : pass.keys) {
       if (user.remove(pass)) continue;
       inUse.remove(user.key);
-      user.lookups.forEach(HomeRevocations.Lookup::close);
+      user.lookups.forEach(HomeLookups.Lookup::close);
     }
   }
 
@@ -270,7 +294,7 @@ public final class Revocations {
     for (Pass pass; (pass = voided.poll()) != null; ) if (pass.isOpen) pass.revoked();
   }
 
-  private void dateHistories() {
+  void dateHistories() {
     boolean knowsAll = true;
     rememberedFromSecond = Long.MAX_VALUE;
     voidsOlderTokens = true;

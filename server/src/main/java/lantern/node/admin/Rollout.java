@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lantern.base.cluster.Region;
+import lantern.edge.revocation.RequestPasses.Ruling;
 import lantern.node.admin.ReplicaState.Lane;
 import lantern.node.replica.Controls.Change;
 
@@ -40,7 +41,11 @@ public final class Rollout {
       List<String> refusals = client.offer(region, change, token.get());
       Thread.sleep(ROUND_GAP);
       var view = client.view(region, token.get());
-      var result = new Result(lanesDone(view.states(), change), view.lanes(), refusals);
+      // A replica voids older tokens, such as this one, only once its whole home has formed.
+      boolean hasFormed =
+          change instanceof Change.Form && refusals.contains(Ruling.TOO_OLD.cause());
+      long lanesDone = hasFormed ? view.lanes() : lanesDone(view.states(), change);
+      var result = new Result(lanesDone, view.lanes(), refusals);
       refusedRounds = refusals.isEmpty() ? 0 : refusedRounds + 1;
       boolean outOfTime = System.nanoTime() - deadlineNanos > 0;
       if (result.isDone() || outOfTime || refusedRounds == REFUSED_MAX_ROUNDS) return result;

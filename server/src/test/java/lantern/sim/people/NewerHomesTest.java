@@ -1,5 +1,6 @@
 package lantern.sim.people;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static lantern.sim.Offboarding.listing;
 import static lantern.sim.Offboarding.token;
@@ -8,11 +9,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
 import lantern.base.identity.TokenId;
+import lantern.edge.revocation.RequestPasses.Ruling;
+import lantern.edge.revocation.RequestPasses.Use;
 import lantern.edge.revocation.Revocation;
 import lantern.sim.GatewayHost;
 import lantern.sim.Host;
@@ -80,9 +86,11 @@ class NewerHomesTest {
       wide.isolate(behind);
       all.insist(wide.runFor(ofSeconds(5)).in(0).getFirst(), OF_ANA, List.of(home.region));
       var gateway = wide.runFor(ofSeconds(2)).addGateway(behind.getFirst().region);
+      var letMove = wide.cut(List.of(gateway), behind);
       var viewer = all.hold(token("dee", null, 1000), List.of(gateway));
       wide.runUntil("it knows both homes", viewer::hasEveryTopic);
       wide.runFor(ofSeconds(3)).in(1).subList(1, 3).forEach(Machine::kill);
+      letMove.run();
       wide.runUntil("it moves", () -> behind.getFirst().equals(gateway.upstream()));
       var ana = all.hold(DATED, List.of(gateway));
       wide.runFor(ofSeconds(30));
@@ -132,6 +140,47 @@ class NewerHomesTest {
       var good = revoker.hold(id, List.of(gateway));
       world.runUntil("it is served", good::hasEveryTopic);
     }
+  }
+
+  @Test
+  void aCutOffGatewayServesMoreViewersThanItHasRoomForLookups() {
+    var gateway = revokeAndAddGateway();
+    world.cut(older, List.of(newer));
+    world.runFor(ofSeconds(10));
+    for (int i = 0; i < 1000; i++) {
+      var id = token("viewer " + i, null, 10);
+      assertEquals(Ruling.GOOD, revoker.ruleOn(gateway, id, Use.READING), "viewer " + i);
+      world.runFor(ofMillis(20));
+    }
+  }
+
+  @Test
+  @KnownBug("new-home-lacks-revocations")
+  void aWriteOnlyHomeThatIsAddedLaterKeepsAnUndatedTokenOut() {
+    revoker.insist(older.getFirst(), OF_ANA, first);
+    world.restrict(new Residency(Map.of(), Set.of(newer.region)));
+    addNewer();
+    requireKeptOut(newer, UNDATED);
+  }
+
+  @Test
+  @KnownBug("new-home-lacks-revocations")
+  void aRevocationReachesAWriteOnlyHomeThatNoOtherReplicaListedYet() {
+    world.restrict(new Residency(Map.of(), Set.of(newer.region)));
+    restart(List.of(newer), null);
+    revoker.insist(older.getFirst(), Revocation.ofUser("ana", 1001), first);
+    addNewer();
+    requireKeptOut(newer, token("ana", null, 1000));
+  }
+
+  @Test
+  @KnownBug("good-tokens-become-void")
+  void removingTheOldestHomeVoidsNoTokenThatNobodyRevoked() {
+    addNewer();
+    older.forEach(Machine::kill);
+    restart(List.of(newer), listing(world, List.of(newer.region)));
+    var good = revoker.hold(DATED, List.of(newer));
+    world.runUntil("it is served", good::hasEveryTopic);
   }
 
   /** With no file, they get the one that lists both homes. */

@@ -47,7 +47,7 @@ class OperatorsTokensTest {
 
   private List<Use> usesOf(TokenId id) {
     return Stream.of(Use.values())
-        .filter(use -> revoker.ruleOnOperator(apart, id, use) == Ruling.GOOD)
+        .filter(use -> revoker.ruleOn(apart, id, use) == Ruling.GOOD)
         .toList();
   }
 }

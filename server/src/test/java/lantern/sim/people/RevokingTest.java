@@ -10,11 +10,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.base.identity.TokenId;
+import lantern.base.topic.Topic;
 import lantern.edge.revocation.Revocation;
+import lantern.sim.GatewayHost;
 import lantern.sim.Machine;
 import lantern.sim.Offboarding;
 import lantern.sim.Revoker;
@@ -139,28 +143,73 @@ class RevokingTest {
     assertTrue(others.stream().allMatch(TokenHolder::hasEveryTopic));
   }
 
-  /** The two formations look alike from inside, so the operator must repeat the revocation. */
   @Test
-  void anOnlyHomeThatIsRebuiltTakesUndatedTokensAsANewOneDoesUntilTheyAreRevokedAgain() {
+  @KnownBug("undated-token-revives")
+  void anOnlyHomeThatIsRebuiltRevivesNoUndatedToken() {
     try (var alone = new World(Settings.of(3), 1)) {
-      alone.orders.keepGiving();
+      var all = new Revoker(alone);
+      rebuild(alone, all, 400);
+      all.insist(
+          alone.machines.getFirst(), Revocation.ofUser("ana", 200), alone.topology.regions());
+      rebuild(alone, all, 800);
+      var undated = all.hold(token("ana", null, 0), alone.machines);
+      alone.runFor(ofSeconds(20));
+      assertEquals(0, undated.uses);
+    }
+  }
+
+  @Test
+  void aNewOrRebuiltOnlyHomeVoidsOlderTokensAndServesUndatedOnesUntilTheyAreRevoked() {
+    try (var alone = new World(Settings.of(3), 1)) {
       var all = new Revoker(alone);
       var home = alone.in(0);
-      var regions = alone.topology.regions();
       for (long second : List.of(400, 800)) {
-        all.wallAheadMillis = second * 1000;
-        all.forgetAll(second);
-        regions.forEach(alone.judge::excuseLoss);
-        home.forEach(it -> it.wipe().wallBehindMillis = -second * 1000);
-        alone.settle().author.start(MILLISECONDS.toNanos(100));
+        rebuild(alone, all, second);
+        String user = "u" + second;
         var dated = all.hold(ANA, home);
-        var undated = all.hold(token("ana", null, 0), home);
+        var undated = all.hold(token(user, null, 0), home);
         alone.runUntil("only the undated is served", () -> dated.isOut() && undated.uses > 0);
         assertEquals(0, dated.uses);
 
-        all.insist(home.getFirst(), Revocation.ofUser("ana", 200), regions);
+        all.insist(home.getFirst(), Revocation.ofUser(user, 200), alone.topology.regions());
         alone.runUntil("the undated is out", undated::isOut);
         alone.runFor(ofSeconds(2));
+      }
+    }
+  }
+
+  private static void rebuild(World alone, Revoker all, long second) {
+    alone.orders.keepGiving();
+    all.wallAheadMillis = second * 1000;
+    all.forgetAll(second);
+    alone.topology.regions().forEach(alone.judge::excuseLoss);
+    alone.machines.forEach(it -> it.wipe().wallBehindMillis = -second * 1000);
+    alone.settle().author.start(MILLISECONDS.toNanos(100));
+  }
+
+  @Test
+  void anOnlyHomeThatLosesOneLaneRevivesNoToken() {
+    for (int lane = 0; lane < 8; lane++) {
+      try (var alone = new World(Settings.of(1).withLanes(8), 1)) {
+        alone.orders.keepGiving();
+        var all = new Revoker(alone.settle().runFor(ofSeconds(30)));
+        var machine = alone.machines.getFirst();
+        var users = IntStream.range(0, 40).mapToObj(i -> "u" + i).toList();
+        for (var user : users)
+          all.insist(machine, Revocation.ofUser(user, 30), alone.topology.regions());
+        alone.judge.excuseLoss(machine.region);
+        all.forgetAll(30);
+        String prefix = machine.region + "." + lane + ".";
+        var backup = machine.kill().snapshot();
+        assertTrue(backup.files().keySet().removeIf(name -> name.contains(prefix)));
+        machine.disk.volume.revert(backup.files(), backup.births());
+        machine.wasHarmed = true;
+        machine.start();
+        var revoked =
+            users.stream().map(it -> all.hold(token(it, null, 25), alone.machines)).toList();
+        alone.runFor(ofSeconds(20));
+        assertEquals(0, uses(revoked), "lane " + lane);
+        assertTrue(revoked.stream().allMatch(TokenHolder::isOut));
       }
     }
   }
@@ -183,7 +232,7 @@ class RevokingTest {
   }
 
   @Test
-  void aRegionThatRestartsInALastingCutServesOnlyItsOwnHome() {
+  void aRegionThatRestartsInALastingCutServesItsOwnHomeAndNoTokenPastItsLag() {
     var home = world.in(0).getFirst();
     var far = world.in(1);
     far.forEach(Machine::kill);
@@ -192,7 +241,78 @@ class RevokingTest {
     far.forEach(Machine::start);
     var ana = revoker.hold(ANA, far);
     world.runFor(ofSeconds(30));
-    assertEquals(Set.of(far.getFirst().region), ana.homesUsed);
+    assertTrue(ana.homesUsed.contains(far.getFirst().region));
+    assertFalse(ana.homesWritten.contains(home.region));
+  }
+
+  @Test
+  @KnownBug("restart-in-a-cut-refuses-tokens")
+  void aRegionThatRestartsInALastingCutGoesOnServingWhatItHas() {
+    var far = world.in(1);
+    far.forEach(Machine::kill);
+    world.cut(far, world.in(0));
+    far.forEach(Machine::start);
+    var good = revoker.hold(ANA, far);
+    world.runFor(ofSeconds(30));
+    assertEquals(Set.copyOf(world.topology.regions()), good.homesUsed);
+  }
+
+  @Test
+  @KnownBug("missing-notice-holds-back-others")
+  void oneUsersRevocationHoldsBackNoOtherUser() {
+    var gateway = missOneNotice();
+    var other = revoker.hold(token("cy", null, 100), List.of(gateway));
+    world.runFor(ofSeconds(20));
+    assertTrue(other.homesUsed.contains(world.in(0).getFirst().region));
+  }
+
+  @Test
+  void aRenewalWhileANoticeIsMissingEndsNoSubscription() {
+    var viewer = revoker.hold(token("cy", null, 100), List.of(world.gateways.getLast()));
+    revoker.requireSettled();
+    missOneNotice();
+    viewer.renew();
+    world.runFor(ofSeconds(10));
+    assertEquals(0, viewer.interruptions);
+  }
+
+  @Test
+  void anOpenSubscriptionGetsNoEventsWhileOnlySomeLanesArriveAndTheLagIsUnknown() {
+    var gateway = world.gateways.getLast();
+    var keepers = keepersOfTheNotices();
+    var backups = keepers.stream().map(Machine::snapshot).toList();
+    var ana = revoker.hold(ANA, List.of(gateway));
+    revoker.requireSettled();
+    missOneNotice();
+    for (int i = 0; i < keepers.size(); i++) keepers.get(i).restore(backups.get(i)).start();
+    world.runFor(ofSeconds(15));
+    // New topics take the gateway back to where the restored replicas stand.
+    revoker.crowd(gateway, world.in(0).getFirst().region).run();
+    world.runFor(ofSeconds(20));
+    assertTrue(ana.interruptions > 0);
+  }
+
+  /** Ana is revoked, while the far gateway gets every lane of that home but the notices' column. */
+  private GatewayHost missOneNotice() {
+    var gateway = world.gateways.getLast();
+    revoker.hold(token("dee", null, 100), List.of(gateway));
+    revoker.requireSettled();
+    var home = world.runFor(ofSeconds(2)).in(0).getFirst();
+    world.cut(keepersOfTheNotices(), world.in(0));
+    keepersOfTheNotices().forEach(Machine::kill);
+    revoker.insist(home, Revocation.ofUser("ana", 200), List.of(home.region));
+    world.runFor(ofSeconds(8));
+    return gateway;
+  }
+
+  private List<Machine> keepersOfTheNotices() {
+    var topology = world.topology;
+    var far = topology.regions().getLast();
+    var notices = Topic.hidden(topology.regions().getFirst().name(), "revoked").orElseThrow();
+    var column = topology.columns(far).get(topology.columnIndex(far, notices.lane(topology)));
+    return world.in(far).stream()
+        .filter(it -> topology.presumedColumn(it.id).equals(column))
+        .toList();
   }
 
   @Test
