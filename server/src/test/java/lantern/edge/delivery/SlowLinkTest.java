@@ -53,6 +53,11 @@ final class SlowLinkTest {
   }
 
   @Test
+  void soItDoesIfNoPageOutlastsAWrite() {
+    everyTopicGetsItsTurns(20, 1, 6);
+  }
+
+  @Test
   void aReadThatHangsDoesNotStopTheWatches() {
     replay(1);
     play(100, 7, Integer.MAX_VALUE);

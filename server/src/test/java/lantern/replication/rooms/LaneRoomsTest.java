@@ -13,8 +13,6 @@ import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rooms that have emptied, and wait for their last rosters to be written. */
 final class LaneRoomsTest {
@@ -35,9 +33,17 @@ final class LaneRoomsTest {
           4 << 20,
           0);
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theyStayWithinTheirProjectsShareAndNoLeaveIsRefused(boolean isJoinHeard) {
+  @Test
+  void theyStayWithinTheirProjectsShareAndNoLeaveIsRefused() {
+    joinAndLeaveMany(true);
+  }
+
+  @Test
+  void soDoThoseThatWereNeverHeardToHaveAMember() {
+    joinAndLeaveMany(false);
+  }
+
+  private void joinAndLeaveMany(boolean isJoinHeard) {
     for (int i = 0; i < 5000; i++) {
       if (isJoinHeard) tell("acme/" + i, 1);
       assertEquals(ONE_TAKEN, tell("acme/" + i, 0));

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The wires of one thread send frames of any size, in runs of turns, to sockets that take any
@@ -31,10 +31,11 @@ class RandomWiresTest {
   /** The sizes near which a wire changes its ways: a small write, a block, a buffer. */
   private static final int[] EDGES = {2 << 10, 16 << 10, 20 << 10, 32 << 10, 40 << 10, 64 << 10};
 
+  private final Path folder = Files.createTempDirectory("lantern-wires");
   private final SslContext serverTls;
   private final SslContext clientTls;
 
-  RandomWiresTest(@TempDir Path folder) throws Exception {
+  RandomWiresTest() throws Exception {
     serverTls = LoopbackTls.create(folder).server();
     clientTls =
         SslContextBuilder.forClient()
@@ -44,7 +45,7 @@ class RandomWiresTest {
   }
 
   @Test
-  void everyReaderGetsItsOwnBytesOnceAndInOrder(@TempDir Path folder) throws Exception {
+  void everyReaderGetsItsOwnBytesOnceAndInOrder() throws Exception {
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
         new Play(seed, folder.resolve("spill")).run();
@@ -52,6 +53,7 @@ class RandomWiresTest {
         throw new AssertionError("seed " + seed + ": " + failure, failure);
       }
     }
+    Files.delete(folder);
   }
 
   private final class Play {
