@@ -73,6 +73,7 @@ final class Upgrade implements Endpoint {
   private final Supplier<FeatureLevel> founded;
   private final Channel neighbours;
   private final Wan wan;
+  private List<List<ReplicaId>> regions = List.of();
   private List<ReplicaId> others = List.of();
   private int listed;
   private final long startedAtNanos;
@@ -102,8 +103,12 @@ final class Upgrade implements Endpoint {
     this.wan = wan;
     topology.follow(
         () -> {
-          var all =
-              topology.regions().stream().flatMap(it -> topology.replicas(it).stream()).toList();
+          regions =
+              topology.regions().stream()
+                  .map(topology::replicas)
+                  .filter(it -> !it.isEmpty())
+                  .toList();
+          var all = regions.stream().flatMap(List::stream).toList();
           others = all.stream().filter(id -> !id.equals(self)).toList();
           listed = all.stream().map(ReplicaId::name).sorted().toList().hashCode();
         });
@@ -167,6 +172,7 @@ final class Upgrade implements Endpoint {
     var agreed = ofAll(nowNanos < orderedUntilNanos ? Notice::runs : Notice::tried, own, nowNanos);
     // A stray's floor must not shut out the older replicas that this one works with.
     levels.raiseFloor(agreed.max(ofAny(Notice::floor)).min(own.runs));
+    levels.raiseFloor(inForceInMostOfARegion().min(newest));
     levels.enter(ofAll(Notice::floor, own, nowNanos).max(ofAny(Notice::inForce)).min(own.floor));
   }
 
@@ -180,6 +186,20 @@ final class Upgrade implements Endpoint {
       lowest = lowest.min(part.apply(notice));
     }
     return lowest;
+  }
+
+  /** One stray cannot speak for a region, whose entries may already be of that level. */
+  private FeatureLevel inForceInMostOfARegion() {
+    var highest = FeatureLevel.BASE;
+    for (var replicas : regions) {
+      var rising =
+          replicas.stream()
+              .map(id -> heard.get(id) instanceof Heard it ? it.notice.inForce : FeatureLevel.BASE)
+              .sorted()
+              .toList();
+      highest = highest.max(rising.get((rising.size() - 1) / 2));
+    }
+    return highest;
   }
 
   private FeatureLevel ofAny(Function<Notice, FeatureLevel> part) {

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Levels;
 import lantern.sim.GatewayHost;
@@ -242,6 +243,44 @@ class FeatureLevelTest {
       lone.restore(backup).start();
       var waited = world.runUntil("it has learnt", () -> levelsOf(lone).allows(NEWEST));
       assertTrue(waited.compareTo(TRIAL) < 0);
+    }
+  }
+
+  @Test
+  void aRegionThatIsRebuiltRefusesAnOldGatewayThatItHeardFirst() {
+    try (var world = risen(TWO_REGIONS)) {
+      var lone = world.in(1).getFirst();
+      var gateway = world.addGateway(lone.region);
+      restart(gateway, OLD);
+      world.judge.historyIsLost = true;
+      var heal = world.cut(List.of(lone), world.in(0));
+      lone.wipe().start();
+      world.runUntil("it hears the gateway", () -> levelsOf(lone).older().isPresent());
+
+      heal.run();
+      world.runFor(ofSeconds(15));
+
+      assertFalse(gateway.running().isReady());
+      assertTrue(levelsOf(lone).allows(NEWEST));
+    }
+  }
+
+  @Test
+  @KnownBug("empty-region-admits-an-old-release")
+  void aRegionThatFormsBeforeItHearsTheOthersKeepsNoOldReplicaReady() {
+    try (var world = risen(TWO_REGIONS)) {
+      var rebuilt = world.in(0);
+      world.judge.historyIsLost = true;
+      var heal = world.isolate(rebuilt);
+      rebuilt.forEach(Machine::wipe);
+      rebuilt.getLast().release = OLD;
+      rebuilt.forEach(Machine::start);
+      world.runFor(ofSeconds(10));
+
+      heal.run();
+      world.runFor(ofSeconds(15));
+
+      assertFalse(rebuilt.getLast().process.isReady());
     }
   }
 
