@@ -6,6 +6,8 @@
 
 **Fix.** The page ends at the head that was searched up to. If its start has been lost, the request starts over. The fourth time it gets 429, so that it ends.
 
+The first form of this fix gave an empty page if the search found everything lost. A model that tested it replaced a topic's contents with `[{reset}, {data}]`, and 38 of 7,698 reads showed as empty a topic that never was. Such a search now starts over too, if the head has moved.
+
 **Test.** `MovingHistoryTest`.
 
 **Cost.** A second search, when a reset falls within the first.

@@ -172,13 +172,22 @@ record Histories(
   }
 
   private void askFrom(Call found, Cursor head, Standing standing) {
-    if (found.read.after().equals(head)) answer(found, standing, List.of(), head);
-    else ask(found);
+    if (!found.read.after().equals(head)) ask(found);
+    // What the search found lost may have been replaced, so that the topic was never empty.
+    else if (found.isTruncated && !isStillAt(head, found.asked.topic)) searchAgain(found);
+    else answer(found, standing, List.of(), head);
+  }
+
+  private boolean isStillAt(Cursor head, Topic topic) {
+    return topics.fetch(topic, () -> {}) && topics.head(topic).filter(head::equals).isPresent();
   }
 
   /** The request brought no cursor, so it is not the client's that was lost. */
-  private void searchAgain(Call call) throws Refusal {
-    if (call.asked.tries == MAX_TRIES) throw unreadable();
+  private void searchAgain(Call call) {
+    if (call.asked.tries == MAX_TRIES) {
+      call.exchange.answer(HttpReply.of(unreadable()));
+      return;
+    }
     admission.historyPages.release(call.claim);
     fetch(call.asked.again(), call.exchange);
   }

@@ -2,6 +2,7 @@ package lantern.edge.port;
 
 import static lantern.edge.port.Port.BOARD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -44,6 +45,18 @@ class MovingHistoryTest {
   void aRequestWithNoCursorGetsAPageThoughTheTopicIsReset(int read) throws IOException {
     beforeRead(read, () -> port.topics.storeUnannouncedReset(BOARD));
     ask("last=64").expect(200, "'truncated':true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5, 8})
+  void aTopicWhoseContentsAreReplacedNeverSeemsEmpty(int read) throws IOException {
+    beforeRead(
+        read,
+        () -> {
+          port.topics.storeUnannouncedReset(BOARD);
+          port.topics.publish(BOARD, 1);
+        });
+    assertFalse(numbers("since=0").isEmpty());
   }
 
   @Test
