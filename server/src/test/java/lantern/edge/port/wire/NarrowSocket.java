@@ -25,7 +25,12 @@ final class NarrowSocket extends EmbeddedChannel implements ClientWire.Shortcut 
 
   void allow(int bytes) {
     allowedBytes += bytes;
+  }
+
+  /** Netty learns of room only now, though a direct write finds it at once. */
+  void poll() {
     unsafe().flush();
+    runPendingTasks();
   }
 
   /** All that the client has read, after TLS. */

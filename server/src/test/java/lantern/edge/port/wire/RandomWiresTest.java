@@ -77,7 +77,7 @@ class RandomWiresTest {
       do {
         disk.work();
         disk.passOnAnswer();
-        readers.forEach(reader -> reader.socket.runPendingTasks());
+        readers.forEach(reader -> reader.socket.poll());
       } while (!disk.isIdle());
       readers.forEach(Reader::check);
       assertEquals(0, file.sizeBytes(), "the disk is given back");
@@ -98,7 +98,7 @@ class RandomWiresTest {
           for (int i = random.nextInt(4); i >= 0 && !reader.isWaiting; i--) takeTurn(reader);
         }
         case 2, 3 -> reader.socket.allow(anyUpTo(1 << 16));
-        case 4 -> reader.socket.runPendingTasks();
+        case 4 -> reader.socket.poll();
         case 5 -> disk.work();
         case 6 -> disk.passOnAnswer();
         default -> {
