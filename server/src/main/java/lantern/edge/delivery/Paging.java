@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * One session's reads of the log: which subscriptions want a page, and how many may have one.
  *
  * <p>A session with a full socket starts no read and soon loses its pages, while a subscription
- * that sends from memory is always ready. So when those have stalled the socket, pages are owed its
- * next write.
+ * that sends from memory is always ready. So when those have stalled the socket, pages are owed as
+ * many bytes as one write takes.
  */
 final class Paging {
   static final int NO_TICKET = 0;
@@ -23,8 +23,13 @@ final class Paging {
 
   private static final int FIRST_WINDOW = 32;
 
-  /** The longest that a drained socket is kept free for a page. */
+  /** The longest that a drained socket is kept free for pages. */
   private static final long OWED_NANOS = SECONDS.toNanos(2);
+
+  private static final int OWED_BYTES = 20 << 10;
+
+  /** Even a page with no event leads to a frame. */
+  private static final int FRAME_BYTES = 32;
 
   private final Session session;
   private final Delivery delivery;
@@ -56,7 +61,7 @@ final class Paging {
   private boolean isInLine;
 
   private boolean hadLastTurn;
-  private boolean isOwedTurn;
+  private int owedBytes;
   private long drainedNanos;
 
   Paging(Session session, Delivery delivery) {
@@ -132,7 +137,7 @@ final class Paging {
 
   void unpark() {
     setParked(false);
-    drainedNanos = delivery.nowNanos();
+    if (owedBytes == OWED_BYTES) drainedNanos = delivery.nowNanos();
     joinLine();
     // Before its next turn can fill the socket again.
     if (isInLine) replays.start(1);
@@ -141,32 +146,34 @@ final class Paging {
   /** Returns whether those who need pages go first in it. */
   boolean beginTurn(long nowNanos) {
     hadLastTurn = false;
-    isOwedTurn &= nowNanos - drainedNanos < OWED_NANOS;
-    return isOwedTurn;
+    if (nowNanos - drainedNanos >= OWED_NANOS) owedBytes = 0;
+    return owedBytes > 0;
   }
 
   /** All who need a page have asked for it. */
   void noteAllAsked() {
-    isOwedTurn &= !isIdle();
+    if (isIdle()) owedBytes = 0;
   }
 
-  void noteSending() {
+  void noteSending(Topics.Page page) {
     hadLastTurn = true;
-    isOwedTurn = false;
+    if (owedBytes > 0) owedBytes = (int) Math.max(0, owedBytes - page.heapBytes() - FRAME_BYTES);
   }
 
   /** Whether the socket is kept free for a page that has yet to come. */
   boolean holdsOthersBack() {
-    return isOwedTurn && !isIdle() && pages == onTheWay;
+    return owedBytes > 0 && !isIdle() && pages == onTheWay;
   }
 
   void noteKeepingUp() {
-    if (wanting != null && !isOwedTurn) window = Math.min(Session.MAX_TOPICS, window + 1);
+    // The first in line is paid first, however much quicker the others' reads would be.
+    if (wanting != null && owedBytes < OWED_BYTES)
+      window = Math.min(Session.MAX_TOPICS, window + 1);
   }
 
   void noteStalled() {
     window = 1;
-    isOwedTurn |= !hadLastTurn && !isIdle();
+    if (owedBytes == 0 && !hadLastTurn && !isIdle()) owedBytes = OWED_BYTES;
   }
 
   private void read(Subscription subscription) {

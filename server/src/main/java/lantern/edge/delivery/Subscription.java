@@ -120,7 +120,7 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
     if (state == ENDED) return;
     if (page != null) {
       ticket = Paging.NO_TICKET;
-      session.paging.noteSending();
+      session.paging.noteSending(page);
       if (!sendPage(page, nowNanos)) return;
     }
     if (page == null) sendFromMemory();

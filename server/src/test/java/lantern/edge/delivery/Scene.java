@@ -102,6 +102,7 @@ final class Scene {
     int writes;
     boolean isLosingPackets;
     boolean stallsOnEvents;
+    boolean stallsOnValues;
     private int unflushed;
     private boolean stalled;
 
@@ -136,8 +137,8 @@ final class Scene {
     @Override
     public void send(Frame frame) {
       frames.add(frame);
-      stalled |=
-          stallsOnEvents && (frame instanceof Frame.Published || frame instanceof Frame.Value);
+      stalled |= stallsOnEvents && frame instanceof Frame.Published;
+      stalled |= stallsOnValues && frame instanceof Frame.Value;
       unflushed++;
     }
 

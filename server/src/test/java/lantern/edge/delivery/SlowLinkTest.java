@@ -27,7 +27,7 @@ final class SlowLinkTest {
     for (Topic gauge : GAUGES)
       reader.session.subscribe(gauge, new Start.Newest(new Start.Latest(), WatchPace.AT_ONCE));
     reader.take();
-    reader.stallsOnEvents = true;
+    reader.stallsOnEvents = reader.stallsOnValues = true;
   }
 
   static Stream<Arguments> paces() {
@@ -55,6 +55,18 @@ final class SlowLinkTest {
   @Test
   void soItDoesIfNoPageOutlastsAWrite() {
     everyTopicGetsItsTurns(20, 1, 6);
+  }
+
+  @Test
+  void manyTopicsThatLackLittleShareOneTurn() {
+    List<Topic> boards = topics("board", 200);
+    for (Topic board : boards) {
+      scene.topics.publish(board, 1);
+      reader.session.subscribe(board, new Start.First());
+    }
+    reader.stallsOnEvents = false;
+    play(200, 7, 1);
+    assertEquals(Set.of(), unheard(boards));
   }
 
   @Test
