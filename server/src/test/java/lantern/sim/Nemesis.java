@@ -342,6 +342,7 @@ final class Nemesis implements Watcher {
           case 2 -> victim.restoreBlocks(copy);
           default -> victim.cutPower().restoreBlocks(copy);
         });
+    LostBranches.emptyOnceNamed(victim);
   }
 
   /** Any replica may lose files of other homes' lanes, which those homes still have. */

@@ -223,8 +223,9 @@ final class DivergentLogs {
   }
 
   /**
-   * A sound disk gives its history up only once a majority of its own voters have left it, and only
-   * for a later one. A copy needs just one of the two. Neither goes over to strangers.
+   * A sound disk never gives its history up: most of its voters may be on a drill's folders, which
+   * looks just like a restore that it has missed. A copy gives way to a later history, or once most
+   * of its voters have left its own, but not to strangers.
    *
    * @param isLater the rival leads, or its log has the later term
    */
@@ -232,8 +233,7 @@ final class DivergentLogs {
     var own = group.configuration();
     var theirVoters = current(rival).map(History::voters).orElse(own.ids());
     if (!own.holdsForMajority(theirVoters::contains)) return false;
-    boolean haveMostLeft = own.holdsForMajority(this::hasLeft);
-    return version.isSuspect ? isLater || haveMostLeft : isLater && haveMostLeft;
+    return version.isSuspect && (isLater || own.holdsForMajority(this::hasLeft));
   }
 
   /**
@@ -283,7 +283,7 @@ final class DivergentLogs {
     if (others.isEmpty()) return Optional.empty();
     if (others.stream().filter(this::hasLeft).count() * 2 > host.neighbours.size() + 1) {
       return Optional.of(
-          "its folder is a stray: it holds another history than %s. If theirs is the right one, stop this replica, %s"
+          "its folder is a stray: it holds another history than %s. If theirs is the right one, stop this replica, %s. If they are on the wrong folders, as from a drill, start them on their own"
               .formatted(others, cure));
     }
     return Optional.of(

@@ -324,7 +324,11 @@ class RestoreTest {
     var acknowledged = firstAcknowledged();
     world.settle();
     home.forEach(Machine::cutPower);
-    home.getLast().restoreBlocks(beforeTheLoss);
+    var stray = home.getLast().restoreBlocks(beforeTheLoss);
+    home.forEach(Machine::start);
+    world.runFor(ofSeconds(20));
+    assertTrue(stray.process.report().notReady().contains("its folder is a stray"));
+    stray.wipe();
     var next = firstAcknowledged();
     assertEquals(acknowledged.epoch(), next.epoch());
     assertTrue(next.seq() > acknowledged.seq());

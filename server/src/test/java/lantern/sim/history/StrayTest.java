@@ -516,12 +516,15 @@ class StrayTest {
     var drilled = drill(Machine::restoreBlocks, ofSeconds(10));
     var acknowledged = store(rest.getFirst());
 
-    stray.cutPower().restoreBlocks(drilled);
-    world.settle();
+    stray.cutPower().restoreBlocks(drilled).start();
+    world.runFor(ofSeconds(5));
 
     var next = store(rest.getLast());
     assertNotEquals(acknowledged.epoch(), next.epoch());
     assertEquals(acknowledged.seq() + 1, next.seq());
+    assertIsRefused();
+    stray.wipe();
+    world.settle();
   }
 
   @Test
