@@ -261,11 +261,15 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   @Override
-  public void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos) {
+  public void heardOfEpoch(LaneId lane, LogId shown) {
     var group = groups.get(lane.number());
     if (shown.position() > 0 && group.mayHaveRevived(shown.epoch())) {
       group.asLeader().ifPresent(Leader::endEpoch);
     }
+  }
+
+  @Override
+  public void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos) {
     boolean isOurs = shown.epoch().equals(groups.get(lane.number()).log.last().epoch());
     host.retention.heard(region, lane.number(), isOurs ? shown.position() : 0, room, nowNanos);
   }

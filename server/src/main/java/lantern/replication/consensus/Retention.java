@@ -248,12 +248,9 @@ public final class Retention {
     return new History(lane.drops(), lane.log().last().epoch());
   }
 
-  /** One disk never ends another home's hold, even if it is all that its region has. */
   private boolean isShortOfDisk(Map<Region, Receipts> byRegion, long nowNanos) {
     for (var each : byRegion.entrySet()) {
-      if (!each.getValue().hasLastingShortage(nowNanos)) continue;
-      if (!topology.has(each.getKey())) continue;
-      if (each.getKey().equals(home) || topology.replicas(each.getKey()).size() > 1) return true;
+      if (each.getValue().hasLastingShortage(nowNanos) && topology.has(each.getKey())) return true;
     }
     return false;
   }

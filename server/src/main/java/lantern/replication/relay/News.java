@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Arrays;
 import java.util.List;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+import lantern.base.log.RegionRoom;
 import lantern.replication.relay.message.Bulletin;
 import lantern.replication.relay.state.HomeLanes;
 
@@ -13,6 +15,7 @@ final class News {
   private static final long TELL_EVERY_NANOS = MILLISECONDS.toNanos(400);
 
   private final Region region;
+  private final Topology topology;
   private final List<LaneRelay> homeLanes;
   private final HomeLanes home;
 
@@ -21,8 +24,9 @@ final class News {
 
   private long tellAtNanos;
 
-  News(Region region, List<LaneRelay> homeLanes, HomeLanes home, long nowNanos) {
+  News(Region region, Topology topology, List<LaneRelay> homeLanes, HomeLanes home, long nowNanos) {
     this.region = region;
+    this.topology = topology;
     this.homeLanes = homeLanes;
     this.home = home;
     this.toldThroughNanos = new long[homeLanes.size()];
@@ -42,8 +46,24 @@ final class News {
       if (bulletin.atNanos() <= toldThroughNanos[id.number()]) continue;
       toldThroughNanos[id.number()] = bulletin.atNanos();
       var shown = lane.localLane().inPresentEpoch(bulletin.shownMark(), bulletin.atNanos());
-      home.heard(region, id, shown, bulletin.room(), nowNanos);
+      home.heardOfEpoch(id, shown);
+      if (bulletin.side().isMajority() || doesEachColumnKeepALane()) {
+        home.heard(region, id, shown, roomOf(bulletin), nowNanos);
+      }
     }
+  }
+
+  /** If not, the larger side of a split may have no puller to outrank the smaller side's. */
+  private boolean doesEachColumnKeepALane() {
+    var indexes =
+        homeLanes.stream().map(it -> topology.columnIndex(region, it.localLane().id())).toList();
+    return topology.columns(region).stream().allMatch(it -> indexes.stream().anyMatch(it::keeps));
+  }
+
+  /** One disk never ends another home's hold, even if it is all that its region has. */
+  private static RegionRoom roomOf(Bulletin bulletin) {
+    var room = bulletin.room();
+    return new RegionRoom(room.mostAreShort() && bulletin.side().size() > 1, room.cannotStore());
   }
 
   /**

@@ -135,7 +135,8 @@ public final class Relay implements Endpoint, Wan.Listener {
     news.keySet().retainAll(topology.regionsKeeping(region));
     for (var other : topology.regionsKeeping(region)) {
       if (other.equals(region)) continue;
-      news.computeIfAbsent(other, _ -> new News(other, homeLanes, context.home(), nowNanos));
+      news.computeIfAbsent(
+          other, _ -> new News(other, topology, homeLanes, context.home(), nowNanos));
     }
   }
 

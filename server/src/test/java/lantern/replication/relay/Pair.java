@@ -248,6 +248,9 @@ public final class Pair {
     public void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos) {}
 
     @Override
+    public void heardOfEpoch(LaneId lane, LogId shown) {}
+
+    @Override
     public void noteOwnRoom(RegionRoom room) {}
   }
 

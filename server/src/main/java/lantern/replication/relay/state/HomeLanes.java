@@ -67,6 +67,9 @@ public interface HomeLanes {
    */
   void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos);
 
+  /** Some replica of another region shows the lane through this entry, in whatever epoch. */
+  void heardOfEpoch(LaneId lane, LogId shown);
+
   /** The state of the disks of all this region's replicas, whether or not they vote. */
   void noteOwnRoom(RegionRoom room);
 }

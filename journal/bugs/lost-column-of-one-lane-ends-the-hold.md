@@ -1,0 +1,13 @@
+# With one lane, a column that was split off ended the hold for its region
+
+**Found by** a model that was testing large regions on real processes.
+
+**How it showed.** Lisbon had one lane. Its 8 keepers in Sydney were split from the other 9 replicas for 45 s, with a `retention` of 10 s. Lisbon let the events expire, and a viewer on the majority was reset on all 24 topics, well within `max_hold`.
+
+**Cause.** A home discounted the smaller side's reports only if a puller on the larger side reported on some lane of that home. That side kept none.
+
+**Fix.** If some column of a region keeps no lane of the home, a report from a side that is no majority does not count. The region is then absent. The report's epoch still counts as evidence of a rollback.
+
+**Test.** `HoldEvidenceTest.theSmallerSideOfASplitEndsNoneThoughItAloneKeepsTheHome`.
+
+**Cost.** The home cannot tell a split from a majority that is down, so it then holds events for up to `max_hold` too. After that it no longer waits for the replicas that are left.
