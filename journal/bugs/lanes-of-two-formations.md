@@ -2,7 +2,7 @@
 
 This bug is open.
 
-**Found by** the simulator: seed 53, at ca4a2ab9. Any shift of timing draws other seeds, and it has no test of its own.
+**Found by** the simulator: seed 53, at ca4a2ab9. `FormationTest.aHomeOfTwoRecoversFromBackupsOfTwoFormations` shows it, and is marked.
 
 **How it shows.** A home of two had lost its disks several times. Its replicas came back with different histories of lane 0, and the second gave way. Lane 1 was empty on the first, and the second still had its own. That lane then elected nobody. No wrong answer was given, and the first replica's status says what to do.
 

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.topic.Cursor;
@@ -163,6 +164,21 @@ class FormationTest {
   }
 
   @Test
+  @KnownBug("lone-machine-loses-publishes")
+  void aMachineThatIsFormedAloneAcknowledgesNothingThatItsRegionLacks() {
+    create(Settings.of(3));
+    form();
+    world.judge.historyIsLost = true;
+    world.isolate(List.of(first));
+    formAlone(first.wipe());
+    world.runFor(ofSeconds(5));
+
+    first.kill().ownFile = null;
+
+    assertRefusesFor(ofSeconds(10), first.start());
+  }
+
+  @Test
   void whatAnUnformedMachineReceivesEndsNoHold() {
     create(Settings.of(3, 1).withRetention(ofSeconds(2), ofMinutes(30)));
     form();
@@ -217,7 +233,25 @@ class FormationTest {
     meetAPartlyFormedRegion(Machine::restoreBlocks);
   }
 
+  @Test
+  @KnownBug("stray-holds-up-forming")
+  void twoSoundReplicasOfThreeFormTheirOtherLanesBesideAStray() {
+    startAStrayInAPartlyFormedRegion(Machine::restore);
+
+    store(rest.getFirst());
+  }
+
   private void meetAPartlyFormedRegion(BiConsumer<Machine, Machine.Snapshot> restore) {
+    startAStrayInAPartlyFormedRegion(restore);
+
+    rest.forEach(it -> assertEquals(0, it.logs.get(lane(1)).last().position()));
+    assertSays(
+        "differs from that of [" + first.id, world.group(rest.getFirst(), lane(1)).trouble());
+    first.wipe();
+    world.settle();
+  }
+
+  private void startAStrayInAPartlyFormedRegion(BiConsumer<Machine, Machine.Snapshot> restore) {
     create(Settings.of(3));
     world.judge.historyIsLost = true;
     Machine.Snapshot drilled;
@@ -234,12 +268,26 @@ class FormationTest {
 
     home.forEach(Machine::start);
     world.runFor(ofSeconds(10));
+  }
 
-    rest.forEach(it -> assertEquals(0, it.logs.get(lane(1)).last().position()));
-    assertSays(
-        "differs from that of [" + first.id, world.group(rest.getFirst(), lane(1)).trouble());
-    first.wipe();
-    world.settle();
+  @Test
+  @KnownBug("lanes-of-two-formations")
+  void aHomeOfTwoRecoversFromBackupsOfTwoFormations() {
+    create(Settings.of(2));
+    form();
+    world.judge.historyIsLost = true;
+    var second = home.getLast();
+    var earlier = second.kill().snapshot();
+    home.forEach(it -> it.wipe().start());
+    world.runFor(ofSeconds(2)).orders.give(true, home);
+    world.time.run(ofSeconds(10).toNanos(), () -> first.logs.get(lane(0)).syncedThrough() > 0);
+
+    first.restore(first.kill().snapshot());
+    second.restore(earlier);
+    home.forEach(Machine::start);
+
+    world.runUntil("the first lane has a leader", () -> !world.leaders(lane(0)).isEmpty());
+    store(first);
   }
 
   /** The delays cover a whole round of the roll call, whose earlier dial may still be ringing. */
@@ -268,6 +316,17 @@ class FormationTest {
 
     assertRefusesFor(ofSeconds(2), first);
     assertEquals(new Cursor(kept.epoch(), kept.seq() + 1), store(rest.getFirst()));
+  }
+
+  @Test
+  @KnownBug("old-image-loses-publishes")
+  void anImageThatNoRollCallReachesAcknowledgesNothing() {
+    var image = growAndPowerOff();
+    world.isolate(List.of(first));
+
+    first.restoreBlocks(image).listing(List.of(first)).start();
+
+    assertRefusesFor(ofSeconds(10), first);
   }
 
   /** Gives the first machine's image, from when it was the whole region. */
