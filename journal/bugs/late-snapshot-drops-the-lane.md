@@ -6,7 +6,7 @@
 
 **Cause.** A snapshot arrives as heads and then a first entry. Before a voter installs it, the voter syncs a hard state that says so. On a full disk that sync can take minutes. Meanwhile the index gave the heads up, since it takes a copy that is idle for a minute for an abandoned one. The lane did not ask. It dropped its log, started it at the snapshot's entry, and found that it had no heads.
 
-**Could it lose an acknowledged event?** Not by our reading. A voter gives up its log only if it lacks the snapshot's first entry. A majority committed that entry without it, and so holds all that the voter acknowledged. A crash in the middle of an install has the same effect, and the hard state `SUPERSEDED` exists for it. A home of one has no neighbour to send it a snapshot. The same wait during a restore from another region was not tried.
+**Could it lose an acknowledged event?** Not by our reading. A voter gives up its log only if it lacks the snapshot's first entry. A majority committed that entry without it, and so holds all that the voter acknowledged. A crash in the middle of an install has the same effect, and the hard state `SUPERSEDED` exists for it. A home of one has no neighbour to send it a snapshot. The same wait during a restore from another region [showed another bug](full-disk-gives-up-a-backups-end.md).
 
 **Options.**
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import lantern.sim.Auditor;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
@@ -82,6 +83,23 @@ class SplicedFolderTest {
   @ParameterizedTest
   @CsvSource({"1, true", "3, true", "3, false"})
   void whatLiesInTheGapOfSuchBackupsComesFromAnotherRegion(int replicas, boolean isItRunning) {
+    fillTheGap(replicas, isItRunning, _ -> {});
+  }
+
+  @Test
+  void thoughTheHomesDiskIsFullForAWhile() {
+    fillTheGap(
+        1,
+        true,
+        world -> {
+          var disk = world.machines.getFirst().disk;
+          disk.volume.capacityBytes = 0;
+          world.runFor(ofSeconds(90));
+          disk.volume.capacityBytes = disk.sizeBytes();
+        });
+  }
+
+  private static void fillTheGap(int replicas, boolean isItRunning, Consumer<World> onceStarted) {
     try (var world = World.running(Settings.of(replicas, 2).withLanes(1), 1)) {
       var home = world.in(0);
       var topic = world.topics.getFirst();
@@ -95,6 +113,7 @@ class SplicedFolderTest {
       if (!isItRunning) world.in(1).forEach(Machine::cutPower);
       home.forEach(it -> restoreWithLaterJournals(it, early.get(it.number)));
       home.forEach(Machine::start);
+      onceStarted.accept(world);
       world.runUntil("the home is well", () -> home.stream().allMatch(world::isWell));
 
       assertEquals(isItRunning, world.judge.newest(topic).head(topic) >= head);

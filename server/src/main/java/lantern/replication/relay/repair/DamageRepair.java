@@ -126,6 +126,7 @@ public final class DamageRepair {
       end.noteLack(from.peer());
       from.close();
     } else if (context.home().wantsCatchUp(localLane.id())) {
+      end.noteOffer();
       localLane.lane().restoreEnd(fetched.entries());
       hasAnswered = true;
     }

@@ -21,6 +21,8 @@ final class EndSearch {
   private final Set<ReplicaId> lacking = new HashSet<>();
   private long position = -1;
   private long grewAtNanos;
+  private boolean isHeldUpHere;
+  private boolean hasWarned;
 
   EndSearch(RelayContext context, Lane lane) {
     this.context = context;
@@ -31,12 +33,25 @@ final class EndSearch {
     lacking.add(donor);
   }
 
+  /** A donor has sent entries. If this disk cannot take them, the wait is not the donor's. */
+  void noteOffer() {
+    if (lane.mayTakeMore()) return;
+    isHeldUpHere = true;
+    if (hasWarned || lane.log().hasRoom()) return;
+    hasWarned = true;
+    LOG.log(
+        System.Logger.Level.WARNING,
+        "Another region has the end of the backup of lane {0}, but this disk is full. Make room",
+        lane.id());
+  }
+
   /**
    * @param isBetweenDonors no answer can be on its way
    */
   void tick(boolean isBetweenDonors, int remoteDonors, long nowNanos) {
     if (!lane.awaitsItsEnd()) return;
-    if (lane.log().committedThrough() != position) {
+    if (lane.log().committedThrough() != position || isHeldUpHere) {
+      isHeldUpHere = false;
       position = lane.log().committedThrough();
       grewAtNanos = nowNanos;
       lacking.clear();
