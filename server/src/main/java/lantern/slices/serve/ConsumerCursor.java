@@ -1,5 +1,6 @@
 package lantern.slices.serve;
 
+import java.util.Objects;
 import java.util.Optional;
 import lantern.base.batch.AppliedLane;
 import lantern.base.cluster.LaneId;
@@ -62,6 +63,14 @@ final class ConsumerCursor {
 
   boolean isFollowing() {
     return isFollowing;
+  }
+
+  /**
+   * With no topic it needs no entries. But the position that it came with may show a rollback, so
+   * it first takes the entry that follows that one.
+   */
+  boolean maySkip() {
+    return topics == 0 && !Objects.equals(at, brought);
   }
 
   void lose() {

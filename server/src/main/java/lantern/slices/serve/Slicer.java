@@ -100,7 +100,7 @@ final class Slicer {
     if (tip == null || tip.id().equals(levelAt)) return false;
     for (var follower : followers.values()) {
       follower.restartIfLost(id, tip, marks, nowNanos);
-      if (follower.topics == 0 && isBehind(follower, tip.id())) follower.moveTo(tip.id());
+      if (follower.maySkip() && isBehind(follower, tip.id())) follower.moveTo(tip.id());
     }
     // Live gateways go first. Of the rest, the nearest is soonest done, and the furthest gathers
     // others on its way.

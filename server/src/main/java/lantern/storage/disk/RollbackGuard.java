@@ -20,6 +20,11 @@ interface RollbackGuard extends Closeable {
         }
 
         @Override
+        public long furthestDistance() {
+          return 0;
+        }
+
+        @Override
         public void set(History history, Reading reading) {}
 
         @Override
@@ -50,6 +55,9 @@ interface RollbackGuard extends Closeable {
   }
 
   Reading reading(History history);
+
+  /** Among all its readings, which may be of several volumes. */
+  long furthestDistance();
 
   /** Any thread. */
   default GuardState state() {

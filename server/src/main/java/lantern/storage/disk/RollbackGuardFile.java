@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.topic.Epoch;
 
@@ -165,6 +166,14 @@ final class RollbackGuardFile implements RollbackGuard {
   public synchronized Reading reading(History history) {
     return own.getOrDefault(history, Reading.NONE)
         .orFurther(elsewhere.getOrDefault(history, Reading.NONE));
+  }
+
+  @Override
+  public synchronized long furthestDistance() {
+    return Stream.concat(own.values().stream(), elsewhere.values().stream())
+        .mapToLong(Reading::distance)
+        .max()
+        .orElse(0);
   }
 
   @Override

@@ -117,6 +117,8 @@ final class Store {
     else if (wal.hasGoneBack() || isShortOfRollbackGuard()) {
       suspect("its write-ahead log lacks what was last synced");
     }
+    // Otherwise a snapshot of the volume that this one has replaced would seem to be ahead of it.
+    wal.startBeyond(rollbackGuard.furthestDistance());
     syncWal();
   }
 

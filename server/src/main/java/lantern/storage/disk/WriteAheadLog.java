@@ -33,6 +33,7 @@ final class WriteAheadLog {
   private final Map<String, Long> erasedFrom = new HashMap<>();
 
   private long rotation;
+  private long rotationToPass;
   private long token = Marker.NO_TOKEN;
   private long offset;
   private long firstFrameBytes;
@@ -86,6 +87,16 @@ final class WriteAheadLog {
     return (rotation << Integer.SIZE) + offset;
   }
 
+  /** Has the first frame that it writes lie beyond a distance that another volume has reached. */
+  void startBeyond(long distance) {
+    rotationToPass = distance >> Integer.SIZE;
+  }
+
+  /** It skips rotations in pairs, so that the two files still take turns. */
+  private long nextRotation() {
+    return rotation + 1 + 2 * Math.ceilDiv(Math.max(0, rotationToPass - rotation), 2);
+  }
+
   /** Hands over, once, all that was found on opening, by lane number. */
   Map<Integer, WalRecord> takeFound() {
     var taken = Map.copyOf(found);
@@ -127,7 +138,7 @@ final class WriteAheadLog {
     mustRotate = true; // After a failure this file cannot be trusted with more.
     if (rotates) leaveFile();
     long nextToken = random.nextLong() | 1;
-    ByteBuffer frame = frame(rotates ? rotation + 1 : rotation, nextToken, changes);
+    ByteBuffer frame = frame(rotates ? nextRotation() : rotation, nextToken, changes);
     if (rotates) rotate(frame);
     else append(frame);
     beforeReporting.run();
@@ -180,7 +191,7 @@ final class WriteAheadLog {
       volume.syncNames();
       areFilesNamed = true;
     }
-    rotation++;
+    rotation = nextRotation();
     offset = frame.remaining();
     firstFrameBytes = offset;
   }

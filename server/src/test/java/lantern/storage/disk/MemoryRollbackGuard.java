@@ -17,6 +17,11 @@ public final class MemoryRollbackGuard implements RollbackGuard {
     readings.put(history, reading);
   }
 
+  @Override
+  public long furthestDistance() {
+    return readings.values().stream().mapToLong(Reading::distance).max().orElse(0);
+  }
+
   public void clear() {
     readings.clear();
   }
