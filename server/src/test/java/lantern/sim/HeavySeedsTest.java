@@ -21,6 +21,24 @@ class HeavySeedsTest {
   }
 
   @Test
+  @KnownBug("overload-stores-too-little")
+  void anOverloadedHomeGoesOnStoringWhatItCan() {
+    Overload.run(94100014);
+  }
+
+  @Test
+  @KnownBug("overload-delays-a-quiet-project")
+  void andStoresAQuietProjectsEventsInTime() {
+    Overload.run(94100006);
+  }
+
+  @Test
+  @KnownBug("spike-outlasts-its-cause")
+  void aHomeRefusesPromptlyInASpikeAndIsWellSoonAfterIt() {
+    for (long seed = 1; seed <= 40; seed++) Spike.run(seed);
+  }
+
+  @Test
   void aRegionThatWasCutOffIsLiveInTime() {
     Recovery.run(15114002, false);
   }

@@ -57,6 +57,25 @@ class LateExpiryTest {
     assertTrue(world.judge.hasExpired(world.topics.getFirst(), seq), "it has expired");
   }
 
+  /** The clock gains 0.045%, which is within the 0.05% allowed. */
+  @Test
+  @KnownBug("fast-clock-expires-early")
+  void aClockThatRunsFastExpiresNothingEarly() {
+    var policy = new Retention.Policy(ofMinutes(150), ofMinutes(150));
+    world = World.running(new Settings(List.of(1), 1, policy, false, false, false), 1);
+    long seq = store();
+
+    for (int minute = 1; minute < policy.retention().toMinutes(); minute++) {
+      var machine = world.machines.getFirst();
+      long dueNanos = machine.nowNanos() + ofMinutes(1).plusMillis(27).toNanos();
+      world.runFor(ofMinutes(1));
+      machine.jumpClock(dueNanos - machine.nowNanos());
+    }
+    world.runFor(ofMinutes(1).minusMillis(100));
+
+    assertFalse(world.judge.hasExpired(world.topics.getFirst(), seq), "too early");
+  }
+
   @Test
   void aLongRetentionEndsAsPunctuallyAsAShortOne() {
     var policy = new Retention.Policy(ofDays(7), ofDays(7));

@@ -268,7 +268,9 @@ class FeatureLevelTest {
   @Test
   @KnownBug("empty-region-admits-an-old-release")
   void aRegionThatFormsBeforeItHearsTheOthersKeepsNoOldReplicaReady() {
-    try (var world = risen(TWO_REGIONS)) {
+    // With steady clocks, the judge would stop it sooner, for the old replica's second pull.
+    var untimed = new Settings(List.of(3, 1), 1, TWO_REGIONS.retention(), false, false, false);
+    try (var world = risen(untimed)) {
       var rebuilt = world.in(0);
       world.judge.historyIsLost = true;
       var heal = world.isolate(rebuilt);
