@@ -8,6 +8,8 @@
 
 The first form of this fix gave an empty page if the search found everything lost. A model that tested it replaced a topic's contents with `[{reset}, {data}]`, and 38 of 7,698 reads showed as empty a topic that never was. Such a search now starts over too, if the head has moved.
 
-**Test.** `MovingHistoryTest`.
+The same model saw `lantern history --last 20` print up to 48 events, since it paged on to the newer head. It now stops at the count.
+
+**Tests.** `MovingHistoryTest` and `ClientCommandsTest`.
 
 **Cost.** A second search, when a reset falls within the first.

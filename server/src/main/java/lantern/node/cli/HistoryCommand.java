@@ -59,10 +59,16 @@ final class HistoryCommand implements Callable<Integer> {
   // JSON is UTF-8 whatever the locale says.
   private final PrintStream out = new PrintStream(System.out, true, UTF_8);
 
+  /** The head may move on while the pages are read. */
+  private long eventsLeft = Long.MAX_VALUE;
+
   @Override
   public Integer call() throws GeneralSecurityException, IOException, InterruptedException {
     String start = since == null ? "" : "&since=" + URLEncoder.encode(asTime(since), UTF_8);
-    if (last != null || since == null) start += "&last=" + requireNonNullElse(last, DEFAULT_LAST);
+    if (last != null || since == null) {
+      eventsLeft = requireNonNullElse(last, DEFAULT_LAST);
+      start += "&last=" + eventsLeft;
+    }
     try (HttpClient http = client.http()) {
       var page = print(fetch(http, start));
       if (page.containsKey("truncated"))
@@ -72,6 +78,7 @@ final class HistoryCommand implements Callable<Integer> {
       if (head == 0) System.err.println("lantern: nothing has been published to this topic");
       while (page.get("cursor") instanceof String cursor
           && Long.parseLong(cursor.substring(cursor.indexOf('-') + 1)) < head
+          && eventsLeft > 0
           && !System.out.checkError()) {
         page = print(fetch(http, "&cursor=" + URLEncoder.encode(cursor, UTF_8)));
       }
@@ -115,7 +122,9 @@ final class HistoryCommand implements Callable<Integer> {
 
   /** Prints a page's events byte for byte, and returns its other fields. */
   private Map<String, String> print(HistoryPage page) {
-    for (String event : page.events()) out.println(Terminal.oneLine(event));
+    for (String event : page.events()) {
+      if (eventsLeft-- > 0) out.println(Terminal.oneLine(event));
+    }
     return page.fields();
   }
 }

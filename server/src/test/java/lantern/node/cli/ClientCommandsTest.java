@@ -103,6 +103,17 @@ class ClientCommandsTest {
   }
 
   @Test
+  void historyPrintsNoMoreThanItsLastThoughTheHeadMovesOn() {
+    var page = "{\"events\":[{\"seq\":%d},{\"seq\":%d}],\"cursor\":\"e-%2$d\",\"head\":9}";
+    for (int seq = 1; seq < 9; seq += 2)
+      script.add(new Answer(200, page.formatted(seq + 1, seq + 2)));
+
+    assertEquals(0, run("history", "a/b", "--last", "3"));
+
+    assertEquals(3, printed.toString(UTF_8).lines().count());
+  }
+
+  @Test
   void tailRetriesABusyReplicaButNotARefusal() {
     script.add(new Answer(200, "data: {\"type\":\"error\",\"error\":\"not_ready\"}\n\n"));
     script.add(new Answer(200, "data: {\"type\":\"error\",\"error\":\"forbidden\"}\n\n"));
