@@ -126,3 +126,23 @@ test("the guide's page and script see each other", async (t) => {
   equal(await runExample(cluster, 'guides/presence.md', 'join.mjs', guest('bo')), '2 here');
   await page.locator('.live[title="1 here"]').waitFor();
 });
+
+test('usePresence clears a state that goes back to undefined', {
+  todo: 'known bug cleared-state-stays-on-roster',
+}, async (t) => {
+  const { page, shows } = await render(
+    t,
+    cluster,
+    `import { useLantern, usePresence } from 'lantern-client/react';
+    function App() {
+      const [card, setCard] = useState(7);
+      const lantern = useLantern({ addresses, user: 'ana', token: () => get('/token') });
+      const { members } = usePresence(lantern, 'lisbon/acme/cleared', card);
+      return <><button onClick={() => setCard(undefined)}>Clear</button><p>card {String(members?.[0]?.state)}</p></>;
+    }`,
+    { '/token': () => guest('ana') },
+  );
+  await shows('card 7');
+  await page.getByText('Clear').click();
+  await page.getByText('card null').waitFor({ timeout: 10_000 });
+});
