@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import lantern.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,7 +22,7 @@ class MovingHistoryTest {
   /** A search that goes on past this is stopped, and so fails with a 429. */
   private static final int ENDLESS_READS = 100;
 
-  private static final long STORED_MILLIS = 1_800_000_000_000L;
+  private static final long STORED_MILLIS = 1_700_000_000_000L;
 
   @AutoClose private final Port port = new Port();
 
@@ -81,6 +82,18 @@ class MovingHistoryTest {
   void sinceGivesNoEarlierEventThatArrivesDuringTheSearch() throws IOException {
     beforeRead(1, () -> port.topics.publish(BOARD, 3));
     assertEquals(List.of(), numbers("since=" + (STORED_MILLIS + 1)));
+  }
+
+  @Test
+  @KnownBug("since-cursor-of-a-lagging-replica")
+  void norDoesTheCursorThatALaggingReplicaGivesForIt() throws IOException {
+    port.isCutOff = true;
+    long sinceMillis = System.currentTimeMillis();
+    var first = ask("since=" + sinceMillis).response();
+    if (first.status() != 200) return;
+    port.topics.publish(BOARD, 3);
+    String cursor = first.body().replaceAll(".*'cursor':'([^']*)'.*", "$1").strip();
+    assertEquals(List.of(), numbers("cursor=" + cursor));
   }
 
   private void beforeRead(int number, Runnable change) {
