@@ -23,6 +23,7 @@ import lantern.base.config.ConfigRecord;
 import lantern.base.config.ConfigRecord.Basis;
 import lantern.base.config.LiveConfig;
 import lantern.base.config.PeerConfig;
+import lantern.base.topic.Freshness.Standing;
 
 /**
  * Gives each host a config file, which its process follows as a server does. It requires that no
@@ -252,8 +253,8 @@ public final class ConfigFiles {
     }
 
     @Override
-    public boolean hears(Region home) {
-      return process.standing(home).asOfNanos().isPresent();
+    public Standing standing(Region home) {
+      return process.standing(home);
     }
 
     @Override

@@ -130,6 +130,11 @@ public record Config(
     return with(retention, maxHold, lanes, replicas, other);
   }
 
+  /** With those settings of another that a data folder records. */
+  Config withRecorded(Config other) {
+    return with(other.retention, other.maxHold, other.lanes, other.replicas, other.residency);
+  }
+
   Config with(
       Duration retention,
       Duration maxHold,

@@ -176,13 +176,31 @@ record ConfigChange(Config from, Config to) {
 
   /** Throws {@link ConfigException} if the file gives one of these ids to another region. */
   static void requireSameRegions(Collection<Config.Replica> known, Config file) {
-    var next = file.topology();
-    for (var replica : known) {
-      if (!next.has(replica.id()) || next.regionOf(replica.id()).equals(replica.region())) continue;
-      throw new ConfigException(
-          "the file moves %s from %s to %s; an id stays in its region, and a region keeps its name"
-              .formatted(replica.id(), replica.region(), next.regionOf(replica.id())));
+    var moved = moved(known, file).findFirst();
+    if (moved.isPresent()) throw new ConfigException(describeMove(moved.get(), file));
+  }
+
+  /** Why the file is refused, if it moves ids between regions, and none to or from this one. */
+  Optional<String> movesAnIdOutside(Region region) {
+    var moved = moved(from.replicas(), to).toList();
+    if (moved.stream()
+        .anyMatch(
+            it -> it.region().equals(region) || to.replica(it.id()).region().equals(region))) {
+      return Optional.empty();
     }
+    return moved.stream().findFirst().map(it -> describeMove(it, to));
+  }
+
+  private static Stream<Config.Replica> moved(Collection<Config.Replica> known, Config file) {
+    var next = file.topology();
+    return known.stream()
+        .filter(it -> next.has(it.id()) && !next.regionOf(it.id()).equals(it.region()));
+  }
+
+  private static String describeMove(Config.Replica replica, Config file) {
+    return ("the file moves %s from %s to %s; an id stays in its region, and a region keeps its name."
+            + " If %2$s is misspelt, remove it with `lantern config apply`, and add %3$s with new ids")
+        .formatted(replica.id(), replica.region(), file.replica(replica.id()).region());
   }
 
   private Duration longer(Function<Config, Duration> setting) {

@@ -64,7 +64,9 @@ public record ConfigRecord(Config config, OrderStamps orders, Basis basis) {
   public static ConfigRecord inherited(Config file, Region own, List<PeerConfig> peers) {
     var held = file;
     for (var peer : peers) {
-      if (peer.region().equals(own)) held = new ConfigChange(peer.config(), held).held();
+      if (!peer.region().equals(own)) continue;
+      var change = new ConfigChange(peer.config(), held);
+      if (change.movesAnIdOutside(own).isEmpty()) held = change.held();
     }
     return new PeerRecords(own, peers).taught(assumed(held), file);
   }

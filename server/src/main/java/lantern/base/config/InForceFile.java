@@ -135,9 +135,13 @@ public final class InForceFile {
         text.lines().anyMatch(ASSUMED::equals) ? Basis.ASSUMED : Basis.KNOWN);
   }
 
-  /** Call it only once the folder is known to be this process's own. It writes only news. */
-  public synchronized void save(ConfigRecord record) {
-    if (record.equals(saved) || record.basis() == Basis.LOST) return;
+  /**
+   * Call it only once the folder is known to be this process's own. It writes only news, and says
+   * whether the folder has that record.
+   */
+  public synchronized boolean save(ConfigRecord record) {
+    if (record.equals(saved)) return true;
+    if (record.basis() == Basis.LOST) return false;
     try {
       SmallFiles.replace(path, textOf(record));
       saved = record;
@@ -146,6 +150,7 @@ public final class InForceFile {
       if (!hasWarned) LOG.log(System.Logger.Level.WARNING, "cannot write {0}: {1}", path, failure);
       hasWarned = true;
     }
+    return record.equals(saved);
   }
 
   private static String textOf(ConfigRecord record) {

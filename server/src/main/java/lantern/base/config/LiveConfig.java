@@ -1,6 +1,7 @@
 package lantern.base.config;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.ConfigRecord.Basis;
+import lantern.base.topic.Freshness.Standing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +47,13 @@ public final class LiveConfig implements Supplier<Config> {
     /** Whether that home may go with no order. A gateway takes its replicas' word for it. */
     boolean isRemoved(Region region);
 
-    /** Whether it has heard that home since it started, and serves its topics. */
-    boolean hears(Region home);
+    /** As its clients are told. */
+    Standing standing(Region home);
+
+    /** Stores a replica's record for its next start. False if it could not. */
+    default boolean store(ConfigRecord record) {
+      return true;
+    }
 
     /**
      * Greets these replicas with the {@link #digest}, and asks for their records. It waits briefly,
@@ -61,15 +68,20 @@ public final class LiveConfig implements Supplier<Config> {
   /**
    * @param file the last that was taken
    * @param refusal why the present file is not
+   * @param isOrderUnstored a restart would lose an order that is in force
    */
-  public record InForce(ConfigRecord record, Config file, Optional<String> refusal) {
+  public record InForce(
+      ConfigRecord record, Config file, Optional<String> refusal, boolean isOrderUnstored) {
     public Config config() {
       return record.config();
     }
 
     /** What the file would delete or widen, and so waits for an order. */
     public List<String> pending() {
-      return new ConfigChange(config(), file).pending();
+      var all = new ArrayList<>(new ConfigChange(config(), file).pending());
+      if (isOrderUnstored)
+        all.add("an order is not recorded, since in-force.yaml cannot be written; mend the disk");
+      return all;
     }
   }
 
@@ -88,6 +100,8 @@ public final class LiveConfig implements Supplier<Config> {
 
   /** What is in force, or else what an order has decided and this process has yet to take up. */
   private ConfigRecord decided;
+
+  private OrderStamps storedOrders;
 
   /** A config, or what was wrong with the file. */
   private Object lastRead;
@@ -122,8 +136,13 @@ public final class LiveConfig implements Supplier<Config> {
     this.region = region;
     this.self = self;
     this.lastRead = this.lastValid = file;
-    this.decided = withNoOrder(new PeerRecords(region, peers).taught(former, file), file);
-    this.inForce = new InForce(decided, file, Optional.empty());
+    var known = new PeerRecords(region, peers).taught(former, file);
+    // It refused such a file while it ran, and goes on as it did then.
+    var refusal = new ConfigChange(known.config(), file).movesAnIdOutside(region);
+    var taken = refusal.isEmpty() ? file : file.withRecorded(known.config());
+    this.decided = withNoOrder(known, taken);
+    this.storedOrders = former.orders();
+    this.inForce = new InForce(decided, taken, refusal, isOrderUnstored());
     this.poll =
         new ConfigPoll(
             self.map(_ -> region),
@@ -231,7 +250,7 @@ public final class LiveConfig implements Supplier<Config> {
             : get().in(region);
     var answers = poll.round(get(), among, digest(), subject);
     var before = lanes.disputed();
-    if (lanes.judge(get(), answers, subject::hears)
+    if (lanes.judge(get(), answers, home -> hears(subject, home))
         || (self.isEmpty() && awaitsReplicas(answers))) {
       poll.askAllAgain();
     }
@@ -263,9 +282,14 @@ public final class LiveConfig implements Supplier<Config> {
         && file.equals(inForce.file)) {
       decided = decided.ordered(file, atMillis);
     }
-    if (decided.basis() == Basis.ASSUMED && isFounder(answers) && subject.hears(region)) {
+    if (decided.basis() == Basis.ASSUMED && isFounder(answers) && hears(subject, region)) {
       decided = new ConfigRecord(decided.config(), decided.orders(), Basis.KNOWN);
     }
+    if (subject.store(decided)) storedOrders = decided.orders();
+  }
+
+  private boolean isOrderUnstored() {
+    return self.isPresent() && !storedOrders.equals(decided.orders());
   }
 
   /** Whether every neighbour has answered that it knows no better, as in a new region. */
@@ -286,7 +310,7 @@ public final class LiveConfig implements Supplier<Config> {
         requirePossible(file, record.config(), subject);
         subject.adopt(record);
         boolean isNews = !file.equals(inForce.file) || !record.config().equals(get());
-        inForce = new InForce(record, file, inForce.refusal);
+        inForce = new InForce(record, file, inForce.refusal, isOrderUnstored());
         if (isNews) {
           LOG.log(System.Logger.Level.INFO, "took up the config file {0}", file.id());
           noteTaken();
@@ -322,8 +346,25 @@ public final class LiveConfig implements Supplier<Config> {
     }
     var change = new ConfigChange(get(), next);
     var objection =
-        change.needsRestart(region, self).or(() -> change.dropsVoters(subject.voters()));
+        change.needsRestart(region, self).or(() -> change.dropsVoters(presentVoters(subject)));
     if (objection.isPresent()) throw new ConfigException(objection.get());
+  }
+
+  /**
+   * The copy of a home that is cut off may show voters that have long gone. It could never catch up
+   * if the file that lists the present ones were refused.
+   */
+  private Set<ReplicaId> presentVoters(Subject subject) {
+    var voters = subject.voters();
+    return get().replicas().stream()
+        .filter(it -> it.region().equals(region) || !subject.standing(it.region()).cutOff())
+        .map(Config.Replica::id)
+        .filter(voters::contains)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean hears(Subject subject, Region home) {
+    return subject.standing(home).asOfNanos().isPresent();
   }
 
   private static ConfigRecord withNoOrder(ConfigRecord known, Config file) {
@@ -364,8 +405,9 @@ public final class LiveConfig implements Supplier<Config> {
 
   private void note(Optional<String> cause) {
     var refusal = cause.map(it -> it.substring(0, Math.min(it.length(), REFUSAL_MAX_CHARS)));
-    if (refusal.equals(inForce.refusal)) return;
-    inForce = new InForce(inForce.record, inForce.file, refusal);
+    boolean isNews = !refusal.equals(inForce.refusal);
+    inForce = new InForce(inForce.record, inForce.file, refusal, isOrderUnstored());
+    if (!isNews) return;
     refusal.ifPresent(it -> LOG.log(System.Logger.Level.WARNING, "{0}{1}", REFUSES, it));
   }
 }

@@ -32,8 +32,7 @@ final class ConfigCommand {
   int apply(@Mixin ConfigOption configOption) throws InterruptedException {
     Config config = configOption.load();
     try (var client = new AdminClient(config)) {
-      Predicate<ReplicaState> hasFile =
-          it -> it.configId().equals(config.id()) && it.configRefusal() == null;
+      Predicate<ReplicaState> hasFile = it -> hasTaken(it, config);
       var answers = await(client, config, hasFile);
       var others = states(answers).filter(hasFile.negate()).toList();
       if (!others.isEmpty()) {
@@ -50,8 +49,7 @@ final class ConfigCommand {
         return 1;
       }
       pending.forEach(what -> System.out.println("Applying: " + Terminal.oneLine(what)));
-      // One that has come back meanwhile may have nothing pending only because its file is old.
-      var isDone = hasFile.and(it -> it.configPending().isEmpty());
+      Predicate<ReplicaState> isDone = it -> hasApplied(it, config);
       if (!pending.isEmpty()) {
         client.applyConfig(Credentials.forAdmin(config));
         answers = await(client, config, isDone);
@@ -72,6 +70,15 @@ final class ConfigCommand {
           answers.size() - left.size(), answers.size());
       return 1;
     }
+  }
+
+  private static boolean hasTaken(ReplicaState replica, Config file) {
+    return replica.configId().equals(file.id()) && replica.configRefusal() == null;
+  }
+
+  /** One that comes back during the command may have nothing pending because its file is old. */
+  static boolean hasApplied(ReplicaState replica, Config file) {
+    return hasTaken(replica, file) && replica.configPending().isEmpty();
   }
 
   private static String whyNot(ReplicaState replica, Config config) {

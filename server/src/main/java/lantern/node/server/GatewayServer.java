@@ -137,7 +137,8 @@ public final class GatewayServer implements LiveConfig.Subject {
     topology.dispute(live.disputedHomes());
   }
 
-  private Standing standing(Region home) {
+  @Override
+  public Standing standing(Region home) {
     return topology.isDisputed(home)
         ? new Standing(OptionalLong.empty(), false)
         : links.core.of(home);
@@ -157,11 +158,6 @@ public final class GatewayServer implements LiveConfig.Subject {
   @Override
   public void ask(Config inForce, List<Config.Replica> whom, Consumer<PeerConfig> answers) {
     questions.ask(inForce, live.digest(), whom, answers);
-  }
-
-  @Override
-  public boolean hears(Region home) {
-    return standing(home).asOfNanos().isPresent();
   }
 
   @Override

@@ -177,8 +177,13 @@ public final class Server implements LiveConfig.Subject {
   }
 
   @Override
-  public boolean hears(Region home) {
-    return freshness.of(home).asOfNanos().isPresent();
+  public Freshness.Standing standing(Region home) {
+    return freshness.of(home);
+  }
+
+  @Override
+  public boolean store(ConfigRecord decided) {
+    return record.save(decided);
   }
 
   @Override

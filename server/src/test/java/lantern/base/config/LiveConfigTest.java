@@ -11,10 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import lantern.KnownBug;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.topic.Freshness.Standing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -109,6 +112,58 @@ class LiveConfigTest implements LiveConfig.Subject {
     assertEquals(Duration.ofHours(1), live.get().retention());
   }
 
+  @Test
+  void anOrderStaysPendingUntilItIsOnDisk() throws IOException {
+    write(FILE.replace("1h", "1m"));
+    var obstacle = Files.createDirectory(file.resolveSibling("in-force.yaml.new"));
+    live.apply(Config.load(file).id(), 1);
+    review();
+    assertTrue(live.inForce().pending().getFirst().contains("cannot be written"));
+
+    Files.delete(obstacle);
+    review();
+    assertEquals(List.of(), live.inForce().pending());
+    assertEquals(Duration.ofMinutes(1), start().get().retention());
+  }
+
+  @Test
+  void aReplicaStartsOnAFileThatCorrectsTheNameOfAnotherRegion() throws IOException {
+    write(FILE.replace("no:", "on:"));
+    var running = live.inForce();
+    live = start();
+    assertEquals(running, live.inForce());
+    assertTrue(running.refusal().orElseThrow().contains("If no is misspelt"));
+
+    write(
+        FILE.replace("no:", "on:")
+            .replace("010", "on-1")
+            .replace("]:7", "]:17")
+            .replace("h:8", "h:18")
+            .replace("h:9", "h:19"));
+    live.apply(Config.load(file).id(), 1);
+    review();
+    assertEquals(Config.load(file), live.get());
+  }
+
+  @Test
+  @KnownBug("restart-takes-a-refused-file")
+  void aFileThatLacksAVoterIsStillRefusedAfterARestart() throws IOException {
+    write(FILE.replace("id: a2", "id: a3"));
+    live = start();
+    review();
+    assertEquals(first.replicas(), live.get().replicas());
+  }
+
+  @Test
+  @KnownBug("first-lanes-stick")
+  void aRemovedRegionCanReturnWithAnotherCountOfLanes() throws IOException {
+    write(FILE.substring(0, FILE.indexOf("  no:")));
+    live.apply(Config.load(file).id(), 1);
+    review();
+    write(FILE.replace("no: 2", "no: 4"));
+    assertEquals(Optional.empty(), live.inForce().refusal());
+  }
+
   private void assertRefused(String text, String replacement, String cause) throws IOException {
     write(FILE.replace(text, replacement).replace("1h", "2h"));
     String refusal = live.inForce().refusal().orElse("taken");
@@ -138,8 +193,13 @@ class LiveConfigTest implements LiveConfig.Subject {
   public void ask(Config config, List<Config.Replica> whom, Consumer<PeerConfig> answers) {}
 
   @Override
-  public boolean hears(Region home) {
-    return true;
+  public Standing standing(Region home) {
+    return new Standing(OptionalLong.of(0), false);
+  }
+
+  @Override
+  public boolean store(ConfigRecord decided) {
+    return record.save(decided);
   }
 
   @Override

@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -74,6 +76,23 @@ class FormerConfigTest {
     new InForceFile(data).save(former());
     assertEquals(file, former().config());
     assertEquals(ConfigRecord.Basis.ASSUMED, former().basis());
+  }
+
+  /**
+   * The folder was last written at level 1, as by 0.5.0. That release applies its file at each
+   * start, and leaves the record as it was.
+   */
+  @Test
+  @KnownBug("second-upgrade-brings-back-old-settings")
+  void aRecordFromBeforeAnUpgradeWasTakenBackUndoesNoLaterChange() throws IOException {
+    var yaml = data.resolveSibling("lantern.yaml");
+    var earlier = Config.load(Files.writeString(yaml, Files.readString(yaml).replace("5s", "1h")));
+    new InForceFile(data).save(ConfigRecord.known(earlier));
+    Files.setLastModifiedTime(record, FileTime.fromMillis(0));
+    Disk.open(data, "boards", new ReplicaId("e1"), file.topology(), () -> {}).close();
+    Files.createDirectories(data.resolve("index"));
+
+    assertEquals(file.retention(), former().config().retention());
   }
 
   private void assertOrdersNothing() throws IOException {

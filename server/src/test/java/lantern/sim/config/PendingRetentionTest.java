@@ -110,6 +110,33 @@ class PendingRetentionTest {
     world.machines.forEach(it -> assertEquals(typo, files.inForce(it).config()));
   }
 
+  @Test
+  void aReplacedDiskThatHeardNobodyAtItsStartLearnsOfARegionThatItsFileLacks() {
+    startWithTheTypoPending(3, 1);
+    var replaced = world.in(0).getLast();
+    var heal = world.isolate(List.of(replaced));
+    files.startWithNoRecord(replaced.wipe(), files.listing(world.in(0), ofMinutes(10)));
+    heal.run();
+    world.runFor(ofSeconds(6)).settle();
+    assertEquals(files.record(first), files.record(replaced));
+  }
+
+  @Test
+  void anOldRecordBringsNoRemovedRegionBack() {
+    startWithTheTypoPending(3, 1);
+    var restored = world.in(0).getLast();
+    var record = files.record(restored);
+    var homeAlone = files.listing(world.in(0), ofMinutes(10));
+    world.machines.getLast().kill();
+    world.in(0).forEach(it -> files.give(it, () -> homeAlone));
+    world.runFor(ofSeconds(8));
+    files.apply(homeAlone);
+    world.runFor(ofSeconds(5));
+
+    files.start(restored.kill(), homeAlone, record);
+    assertEquals(homeAlone, files.inForce(restored).config());
+  }
+
   private void plan(Integer... sizes) {
     world =
         new World(Settings.of(sizes).withLanes(8).withRetention(ofSeconds(3), ofMinutes(30)), 1);

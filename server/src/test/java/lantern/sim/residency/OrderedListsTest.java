@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Residency;
 import lantern.base.config.Config;
@@ -176,6 +177,16 @@ class OrderedListsTest {
     long asked = world.counts.get("questions of what is in force");
     world.runFor(ofSeconds(20));
     assertEquals(asked, world.counts.get("questions of what is in force"));
+  }
+
+  @Test
+  @KnownBug("events-outrun-a-narrowing")
+  void noEventPassesBetweenTwoReplicasThatHaveYetToLearnOfTheOrder() {
+    var heal = missAnOrderToNarrow();
+    store();
+    bothEnds.forEach(files::silence);
+    heal.run();
+    assertEquals(List.of(), copyAfterAWhile());
   }
 
   private Runnable missAnOrderToNarrow() {
