@@ -12,4 +12,4 @@ Letting a stalled reader keep one page would have been simpler, but readers that
 
 **Test.** `SlowLinkTest`, with several speeds of link and of reads. Its first socket was stalled for 2 s by any write, however small, so that a status frame took every turn that was kept for a page. A real socket has room once a small write has drained, so the test's now stalls on events.
 
-**Cost.** On a connection whose socket is found full while it replays, live topics can wait for reads, 2 s at most. If reads take longer than that, a page gets its turn only when it comes within half a second of the socket draining.
+**Cost.** On a connection whose socket is found full while it replays, live topics can wait for reads, 2 s at most. A read is waited for only once. If reads take longer than that, a page gets its turn only when it comes within half a second of the socket draining.

@@ -64,6 +64,9 @@ final class Paging {
   private int owedBytes;
   private long drainedNanos;
 
+  /** The socket was kept free in vain for the pages that are on their way, and is not again. */
+  private boolean isOverdue;
+
   Paging(Session session, Delivery delivery) {
     this.session = session;
     this.delivery = delivery;
@@ -117,6 +120,12 @@ final class Paging {
   /** Counts a page that has come. False if it had better be read again later. */
   boolean hold(Topics.Page page) {
     if (--onTheWay == 0) session.sendWhatIsDue();
+    if (isOverdue) {
+      // It still goes first.
+      owedBytes = FRAME_BYTES;
+      drainedNanos = delivery.nowNanos();
+      isOverdue = onTheWay > 0;
+    }
     boolean hasRoom = replays.hasRoom(project, isParked);
     count(page, 1);
     return hasRoom;
@@ -146,7 +155,10 @@ final class Paging {
   /** Returns whether those who need pages go first in it. */
   boolean beginTurn(long nowNanos) {
     hadLastTurn = false;
-    if (nowNanos - drainedNanos >= OWED_NANOS) owedBytes = 0;
+    if (owedBytes > 0 && nowNanos - drainedNanos >= OWED_NANOS) {
+      isOverdue = onTheWay > 0;
+      owedBytes = 0;
+    }
     return owedBytes > 0;
   }
 
@@ -173,7 +185,7 @@ final class Paging {
 
   void noteStalled() {
     window = 1;
-    if (owedBytes == 0 && !hadLastTurn && !isIdle()) owedBytes = OWED_BYTES;
+    if (owedBytes == 0 && !isOverdue && !hadLastTurn && !isIdle()) owedBytes = OWED_BYTES;
   }
 
   private void read(Subscription subscription) {

@@ -70,12 +70,16 @@ final class SlowLinkTest {
   }
 
   @Test
-  void aReadThatHangsDoesNotStopTheWatches() {
+  void aReadThatHangsHoldsUpTheWatchesOnlyOnce() {
     replay(1);
     play(100, 7, Integer.MAX_VALUE);
     reader.frames.clear();
     play(100, 7, Integer.MAX_VALUE);
     assertEquals(Set.of(), unheard(GAUGES));
+    assertEquals(
+        140,
+        reader.frames.stream().filter(Frame.Value.class::isInstance).count(),
+        "14 full writes");
   }
 
   private List<Topic> replay(int count) {
