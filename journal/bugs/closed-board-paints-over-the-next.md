@@ -4,7 +4,7 @@
 
 **Cause.** The manual's `openBoard` drew after its `await`, and never looked at its signal. The library loaded again after a late `load`, but only for a board that was still open.
 
-**Fix.** The recipe checks its signal, and so draws nothing. For copies of the old recipe, `Surface` knows the open boards of every client on the page. When a closed board's `load` returns, or its `onEvent` ends, each board that was opened during that call stops saying `live` and loads again.
+**Fix.** The recipe checks its signal, and so draws nothing. For copies of the old recipe, `Surface` knows the open boards of every client on the page. When a closed board's `load` returns, or its `onEvent` ends, each board that was opened after it stops saying `live` and loads again.
 
 **Not chosen.** Reloading every open board. A server that follows a thousand would reload them all whenever it closed a busy one.
 
@@ -12,4 +12,12 @@
 
 **What the library cannot do.** It cannot stop the application's code from drawing. With the old recipe, Ann's board still shows until Bob's has loaded again, and stays if no board is open. Only the recipe's new line prevents that. A late `load` that throws is taken to have drawn nothing.
 
-**Cost.** One more load for each board that was opened during such a call, even if it draws elsewhere.
+**The first fix had three faults,** which a model found when it tried to break it on real processes.
+
+- It reloaded only the boards that were opened during the late call. A page that opens the next board before it closes the last stayed wrong.
+- A handler that closed its own board before its first `await` never counted as late.
+- Each late handler counted as a failed load, so 30 of them held the next board's edits back for up to 10 s. That one was new.
+
+Each has a case in `late-work.test.ts`.
+
+**Cost.** When a closed board's call ends late, each board that was opened after it loads once more, even if it draws elsewhere.

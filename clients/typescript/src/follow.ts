@@ -121,7 +121,7 @@ export class Follower {
     this.#checksums = new Checksums(options.checksumOf?.bind(options));
     this.#surface = new Surface(() => {
       this.#wantsPreview = !this.#isForbidden;
-      this.#startOver();
+      this.#startOver(reconnectMs(this.#failures));
     });
     this.#loader = new Loader((latest, signal) => options.load(latest, signal), this.#surface);
     this.#findLatest();

@@ -8,7 +8,7 @@ let opened = 0;
 /**
  * Wherever the application shows one followed board. Its `load` and `onEvent` draw there by
  * themselves, and cannot be stopped. So a call that ends late may have drawn over a newer snapshot.
- * Once the board is closed, that goes for any board that has been opened in its place.
+ * Once the board is closed, that goes for any board that was opened after it.
  */
 export class Surface {
   readonly #number = ++opened;
@@ -28,10 +28,9 @@ export class Surface {
 
   /** Notes that a call begins. Call the result if that call has ended late. */
   beginCall(): () => void {
-    const openedBefore = opened;
     this.#isBlank = false;
     return () => {
-      const hit = open.has(this) ? [this] : [...open].filter((one) => one.#number > openedBefore);
+      const hit = open.has(this) ? [this] : [...open].filter((one) => one.#number > this.#number);
       // A callback may close any board.
       for (const one of hit) if (open.has(one) && !one.#isBlank) one.#overdrawn();
     };
@@ -45,7 +44,8 @@ export class Surface {
     const handled = Promise.resolve(result).finally(() => {
       if (!this.#handlers.delete(handled)) endedLate();
     });
-    this.#handlers.add(handled);
+    // The handler may have closed its own board.
+    if (open.has(this)) this.#handlers.add(handled);
     return handled;
   }
 

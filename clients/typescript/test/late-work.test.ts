@@ -119,6 +119,46 @@ for (const late of ['load', 'handler']) {
   });
 }
 
+test("a closed board's many late handlers delay the next board no more than one does", async (t) => {
+  t.mock.method(Math, 'random', () => 0.99);
+  const { open, serve, edit, finish, page } = await site(t);
+  const closed = open();
+  await serve(1);
+  for (const _ of range(30)) edit('closed', 'event');
+  closed.close();
+  edit('next', 'event');
+  open({}, 'lisbon/next');
+  await serve(1);
+  for (const handler of finish) handler();
+  await serve(2);
+  deepEqual([page.text, page.state], ['next', 'live']);
+});
+
+for (const how of ['closes its own board', 'began after the next board was opened']) {
+  test(`a late handler that ${how} reloads the next board too`, async (t) => {
+    const { open, serve, edit, drawLater, finish, page } = await site(t);
+    const openNext = () => open({ checksumOf: undefined }, 'lisbon/next');
+    const closesItself = how === 'closes its own board';
+    const closed = open({
+      onEvent() {
+        if (closesItself) {
+          closed.close();
+          openNext();
+        }
+        return drawLater('closed');
+      },
+    });
+    await serve(1);
+    if (!closesItself) openNext();
+    edit('next', 'event');
+    if (!closesItself) closed.close();
+    await serve(1);
+    finish[0]?.();
+    await serve(3);
+    deepEqual([page.text, page.state], ['next', 'live']);
+  });
+}
+
 test('a preview that was drawn over is shown again', async (t) => {
   const { lantern, pass } = scene(t);
   let shown = '';
