@@ -67,6 +67,8 @@ export class ScriptedServer {
   readonly asks: Ask[] = [];
   /** They answer `subscribe` and `watch` within `PROJECT`. Topics may be asked for in any order. */
   readonly askSteps: AskStep[] = [];
+  /** They answer `auth`. */
+  readonly authSteps: AskStep[] = [];
   /** These close each new socket at once. */
   readonly fullAddresses = new Set<string>();
   readonly refusedTokens = new Set<string | undefined>();
@@ -141,7 +143,9 @@ export class ScriptedServer {
     if (peer.socket.readyState !== peer.socket.OPEN) return;
     this.asks.push(ask);
     if (type === 'auth') {
-      if (this.refusedTokens.has(ask.token)) peer.socket.close(4401, 'the token has expired');
+      const step = this.authSteps.shift();
+      if (step) step(ask);
+      else if (this.refusedTokens.has(ask.token)) peer.socket.close(4401, 'the token has expired');
       else peer.send({ type: 'authed', expires_in_ms: this.tokenLifeMs });
     } else if (type === 'unsubscribe') {
       peer.streams.delete(topic);

@@ -1,0 +1,124 @@
+// Open bugs of the libraries. Each test asserts the promise, and moves to its suite once it holds.
+
+import { deepEqual, equal, ok } from 'node:assert/strict';
+import { once } from 'node:events';
+import { createSecureServer } from 'node:http2';
+import type { AddressInfo } from 'node:net';
+import { describe, type TestContext, test } from 'node:test';
+import { ROOT, signToken } from '../test/cluster.ts';
+import { java, output } from '../test/programs.ts';
+import { range } from '../typescript/test/fakes.ts';
+import { Adapter, outcomes, type Settings } from './adapter.ts';
+import { LIBRARIES, type Library } from './libraries.ts';
+import { PROJECT, TOPIC } from './scene.ts';
+import { ScriptedServer } from './scripted-server.ts';
+
+const JAVA_USES = 'clients/conformance/adapters/JavaUses.java';
+const bug = (name: string) => ({ todo: `known bug ${name}` });
+const named = (...names: string[]) => LIBRARIES.filter(({ name }) => names.includes(name));
+
+async function open(t: TestContext, { command }: Library, settings: Partial<Settings>) {
+  const server = await ScriptedServer.start(t);
+  const adapter = new Adapter(await command());
+  const client = adapter.open(t, { addresses: server.addresses.slice(0, 1), ...settings });
+  t.after(() => adapter.stop());
+  await client.sync();
+  return { server, client };
+}
+
+describe('several libraries', { concurrency: 4 }, () => {
+  for (const library of named('python', 'java', 'go')) {
+    const rule = `${library.name}: a socket that never got the token ends no subscription`;
+    test(rule, bug('valid-token-ends-as-unauthorized'), async (t) => {
+      const { server, client } = await open(t, library, { token: signToken('secret', 3_600, {}) });
+      server.emit(TOPIC, 1);
+      server.authSteps.push(({ peer }) => peer.socket.close(4401, 'no token was sent'));
+      deepEqual(await client.subscribe(TOPIC, { cursor: '0' }).outline(1), ['event 1']);
+    });
+  }
+
+  for (const library of named('typescript', 'python', 'java', 'go')) {
+    const ofKeep = `${library.name}: an event whose keep is not ready fails no other topic`;
+    test(ofKeep, bug('kept-event-fails-other-topics'), async (t) => {
+      const { server, client } = await open(t, library, { timeout_ms: 5_000 });
+      // As a replica answers until the feature level has risen.
+      server.afterPostSteps = (post) =>
+        server.home.store(post, () => (post.body.includes('"keep"') ? 'not_ready' : undefined));
+      server.postSteps.push(async (post) => {
+        await client.sync(); // So that the rest are queued together.
+        return server.afterPostSteps(post);
+      });
+      const publishes = range(21).map((n) =>
+        client.publish(`${PROJECT}/${n}`, n, n === 11 ? { keep: '1h' } : {}),
+      );
+      const plain = (await outcomes(publishes)).filter((_, index) => index !== 10);
+      deepEqual(plain, Array(20).fill(1));
+    });
+  }
+
+  for (const library of named('typescript')) {
+    const ofSize = `${library.name}: events that never fit the token's limit hold up no other topic`;
+    test(ofSize, bug('oversized-event-starves-other-topics'), async (t) => {
+      const token = signToken('secret', 3_600, { lantern: { limits: { bytes_per_s: 10_000 } } });
+      const { server, client } = await open(t, library, { token, timeout_ms: 5_000 });
+      const refusal = { error: 'overloaded', limit: 'token', message: 'send less at once' };
+      server.afterPostSteps = (post) =>
+        post.body.length > 10_000
+          ? Response.json(refusal, { status: 429, headers: { 'retry-after': '1' } })
+          : server.home.store(post);
+      const large = range(8).map((n) =>
+        client.publish(`${PROJECT}/${n}`, `"${'x'.repeat(20_000)}"`),
+      );
+      const [small] = await outcomes([client.publish(TOPIC, 1), ...large]);
+      equal(small, 1);
+      const earlier = server.posts.findIndex(({ drafts }) => drafts[0]?.topic === TOPIC);
+      ok(earlier <= large.length, `it waited for ${earlier} tries of the large ones`);
+    });
+  }
+});
+
+describe('java', { concurrency: 3, skip: named('java').length === 0 }, () => {
+  const run = async (...args: string[]) => {
+    await named('java')[0]?.command(); // It builds the library.
+    return java(JAVA_USES, ...args);
+  };
+
+  const ofCursor = 'once a subscription is done, its cursor covers the last event';
+  test(ofCursor, bug('java-cursor-lacks-last-event-after-done'), async (t) => {
+    const server = await ScriptedServer.start(t);
+    server.emit(TOPIC, 1);
+    equal(await run('close-in-listener', `${server.addresses[0]}`), 'e-1');
+  });
+
+  const ofWatch = 'a watch skips the values that a slow listener has missed';
+  test(ofWatch, bug('java-watch-skips-nothing-for-a-slow-listener'), async (t) => {
+    const server = await ScriptedServer.start(t);
+    const place = { topic: TOPIC, epoch: 'e' };
+    server.askSteps.push(({ peer }) =>
+      peer.send(
+        { type: 'watching', ...place, head: 1 },
+        ...range(20).map((seq) => ({ type: 'value', ...place, seq, data: seq })),
+      ),
+    );
+    const given = Number(await run('watch-slowly', `${server.addresses[0]}`));
+    ok(given < 20, `the listener was given all ${given} values`);
+  });
+
+  const ofHttp2 = 'a publisher with its own HttpClient leaves a silent connection';
+  test(ofHttp2, bug('java-keeps-a-dead-http2-connection'), async (t) => {
+    const request = 'req -x509 -newkey rsa:2048 -nodes -keyout - -subj /CN=site -addext';
+    const pem = await output(ROOT, 'openssl', [
+      ...request.split(' '),
+      'subjectAltName=IP:127.0.0.1',
+    ]);
+    const connections = new Set<unknown>();
+    const silent = createSecureServer({ key: pem, cert: pem, allowHTTP1: true }, ({ socket }) =>
+      connections.add(socket.remotePort),
+    );
+    await once(silent.listen(0, '127.0.0.1'), 'listening');
+    t.after(() => silent.close());
+    const address = `https://127.0.0.1:${(silent.address() as AddressInfo).port}`;
+    await run('publish-trusting', address, pem.slice(pem.indexOf('-----BEGIN CERTIFICATE')));
+    ok(connections.size > 1, `its tries used ${connections.size} connection`);
+  });
+});

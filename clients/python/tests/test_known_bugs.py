@@ -1,0 +1,209 @@
+"""Open bugs. Each test asserts the promise. One that could hang runs in a process of its own."""
+
+import asyncio
+import json
+import subprocess
+import sys
+from contextlib import asynccontextmanager, suppress
+
+import pytest
+from lantern_client import Lantern
+from websockets import ConnectionClosed
+from websockets.asyncio.server import serve
+
+
+def known_bug(name):
+    return pytest.mark.xfail(strict=False, reason=f"known bug {name}")
+
+
+def run(home, program):
+    subprocess.run([sys.executable, "-c", program, home.url], timeout=10, check=True)
+
+
+@asynccontextmanager
+async def replica():
+    """Has one event. A socket that replays it is told `lagging`, and any other `live`."""
+
+    async def handle(socket):
+        with suppress(ConnectionClosed):
+            async for text in socket:
+                request = json.loads(text)
+                if request["type"] != "subscribe":
+                    continue
+                replays = "cursor" in request
+                place = {"topic": "a/b", "epoch": "e", "seq": 0 if replays else 1, "head": 1}
+                state = {"home": "a", "state": "lagging" if replays else "live", "lag_ms": 0}
+                frames = [{"type": "subscribed", **place}, {"type": "status", **state}]
+                if replays:
+                    frames.append({"type": "event", "topic": "a/b", "seq": 1, "data": 1})
+                for frame in frames:
+                    await socket.send(json.dumps(frame))
+
+    async with serve(handle, "127.0.0.1", 0) as server, asyncio.timeout(5):
+        yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
+@known_bug("python-async-close-hangs-at-shutdown")
+def test_a_program_ends_though_a_background_task_is_publishing(home):
+    program = """
+import asyncio, sys
+from lantern_client import AsyncPublisher
+
+async def main():
+    is_sending = asyncio.Event()
+
+    async def token():
+        is_sending.set()
+        await asyncio.sleep(0.5)
+        return "jwt"
+
+    async def report():
+        async with AsyncPublisher(sys.argv[1], token=token, timeout=2) as publisher:
+            await publisher.publish("a/b", 1)
+
+    task = asyncio.create_task(report())
+    await is_sending.wait()
+
+asyncio.run(main())
+"""
+    run(home, program)
+
+
+@known_bug("python-close-in-sigterm-handler-deadlocks")
+def test_a_signal_handler_may_close_a_publisher_in_the_middle_of_submit(home):
+    program = """
+import signal, sys
+from lantern_client import Publisher
+
+publisher = Publisher(sys.argv[1], timeout=2)
+publisher.publish("a/b", 1)
+signal.signal(signal.SIGTERM, lambda *_: (publisher.close(), sys.exit(0)))
+
+def interrupt(frame, event, _):
+    if frame.f_code.co_name == "call_soon_threadsafe":
+        sys.setprofile(None)
+        signal.raise_signal(signal.SIGTERM)
+
+sys.setprofile(interrupt)
+publisher.submit("a/b", 2)
+sys.exit("the signal was never raised")
+"""
+    run(home, program)
+
+
+@known_bug("python-exit-in-callback-hangs-close")
+def test_a_callback_that_exits_stops_no_later_event(home):
+    program = """
+import sys, threading
+from lantern_client import Publisher
+
+has_callback = threading.Event()
+with Publisher(sys.argv[1], token=lambda: has_callback.wait() and "jwt", timeout=2) as publisher:
+    first = publisher.submit("a/b", "refused")
+    first.add_done_callback(lambda _: sys.exit(1))
+    has_callback.set()
+    first.exception()
+    publisher.submit("a/c", "later")
+"""
+    run(home, program)
+    assert home.stored == ["later"]
+
+
+@known_bug("python-forked-child-cannot-publish")
+def test_a_child_that_is_forked_during_the_first_publish_can_publish(home):
+    program = """
+import os, signal, sys, threading, time
+from lantern_client import Publisher
+
+may_fork = threading.Event()
+
+def slow_import(frame, event, _):
+    if frame.f_code.co_name == "<module>" and "sniffio" in frame.f_code.co_filename:
+        sys.setprofile(None)
+        may_fork.set()
+        time.sleep(1)
+
+publisher = Publisher(sys.argv[1], timeout=3)
+threading.setprofile(slow_import)
+publisher.submit("a/b", "parent").add_done_callback(lambda _: may_fork.set())
+may_fork.wait()
+threading.setprofile(None)
+if os.fork() == 0:
+    signal.alarm(6)
+    try:
+        publisher.publish("a/b", "child")
+    except Exception as error:
+        print(error, flush=True)
+    os._exit(0)
+os.wait()
+publisher.close()
+"""
+    run(home, program)
+    assert sorted(home.stored) == ["child", "parent"]
+
+
+@known_bug("python-publish-all-times-out-unsent")
+def test_publish_all_stores_what_a_slow_generator_gives(home):
+    program = """
+import sys, time
+from lantern_client import Publisher
+
+def rows():
+    yield "a/b", 1
+    time.sleep(3)
+    yield "a/b", 2
+
+with Publisher(sys.argv[1], timeout=2) as publisher:
+    publisher.publish_all(rows())
+"""
+    run(home, program)
+    assert home.stored == [1, 2]
+
+
+@known_bug("python-publisher-breaks-a-gevent-worker")
+def test_two_publishers_work_under_gevent(home):
+    pytest.importorskip("gevent")
+    program = """
+from gevent import monkey
+monkey.patch_all()
+import sys
+from lantern_client import Publisher
+
+with Publisher(sys.argv[1], timeout=2) as first, Publisher(sys.argv[1], timeout=2) as second:
+    first.publish("a/b", 1)
+    second.publish("a/b", 2)
+"""
+    run(home, program)
+    assert home.stored == [1, 2]
+
+
+@known_bug("python-never-connects-with-eager-tasks")
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="eager tasks came with Python 3.12")
+def test_a_subscription_connects_on_a_loop_with_eager_tasks():
+    async def play():
+        async with replica() as url:
+            asyncio.get_running_loop().set_task_factory(asyncio.eager_task_factory)
+            async with Lantern(url) as lantern:
+                async for event in lantern.subscribe("a/b", cursor="0"):
+                    return event.seq
+
+    assert asyncio.run(play()) == 1
+
+
+@known_bug("status-stays-lagging-after-a-second-reader")
+def test_the_status_is_live_again_once_a_replaying_reader_has_left():
+    async def play():
+        states = asyncio.Queue()
+        async with (
+            replica() as url,
+            Lantern(url, on_status=lambda status: states.put_nowait(status.state)) as lantern,
+            lantern.subscribe("a/b"),
+        ):
+            heard = [await states.get()]
+            async with lantern.subscribe("a/b", cursor="0"):
+                heard.append(await states.get())
+            with suppress(TimeoutError):
+                heard.append(await asyncio.wait_for(states.get(), 1))
+            return heard
+
+    assert asyncio.run(play()) == ["live", "lagging", "live"]
