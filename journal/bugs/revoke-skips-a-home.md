@@ -4,7 +4,7 @@
 
 **Cause.** "Every home" meant those in one process's file.
 
-**Fix.** The call sends its list of homes to every lane's leader, as a `RollCall`. A replica that lists another objects, and the answer is 424.
+**Fix.** The call sends its list of homes to every lane's leader, as a `HomesQuestion`. A replica that lists another objects, and the answer is 424.
 
 The libraries had the same mistake. They judged by the homes of the last answer alone, so a retry through a process with an older file ended in success. They now remember every home that has not stored it. For those of 0.6.0, the answer names the unlisted homes `*`.
 

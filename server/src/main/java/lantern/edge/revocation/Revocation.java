@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import lantern.base.admission.Draft;
+import lantern.base.admission.HomesQuestion;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
-import lantern.base.admission.RollCall;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.identity.RevocationKey;
@@ -81,9 +81,10 @@ public record Revocation(RevocationKey key, long before) {
         };
     write(home, publisher, askedAtNanos, ofBoth);
     publisher.publish(
-        RollCall.to(home, topology),
+        HomesQuestion.to(home, topology),
         askedAtNanos,
-        told -> ofBoth.accept(told.stream().filter(not(RollCall.COMPLETE::equals)).findFirst()));
+        told ->
+            ofBoth.accept(told.stream().filter(not(HomesQuestion.COMPLETE::equals)).findFirst()));
   }
 
   /** The notice follows the heads, so that whoever misses it finds them raised. */

@@ -18,10 +18,10 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.base.admission.AdmissionController;
 import lantern.base.admission.Draft;
+import lantern.base.admission.HomesQuestion;
 import lantern.base.admission.InFlight;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.Outcome.Refused;
-import lantern.base.admission.RollCall;
 import lantern.base.admission.SplitRequest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
@@ -205,8 +205,8 @@ public final class Publishing implements Endpoint {
       Scope scope,
       Consumer<List<Outcome>> caller,
       long nowNanos) {
-    if (RollCall.lacksAHome(drafts.getFirst(), topology)) {
-      caller.accept(Collections.nCopies(drafts.size(), RollCall.LACKS_A_HOME));
+    if (HomesQuestion.lacksAHome(drafts.getFirst(), topology)) {
+      caller.accept(Collections.nCopies(drafts.size(), HomesQuestion.LACKS_A_HOME));
       return;
     }
     LaneId lane = drafts.getFirst().topic().lane(topology);

@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import lantern.base.access.Grant;
+import lantern.base.admission.HomesQuestion;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
-import lantern.base.admission.RollCall;
 import lantern.base.cluster.Region;
 import lantern.base.meter.RevocationMeters;
 import lantern.edge.delivery.ErrorCode;
@@ -58,7 +58,7 @@ final class RevokeCall {
           publisher,
           askedAtNanos,
           failure -> {
-            lacksAHome |= failure.equals(Optional.of(RollCall.LACKS_A_HOME));
+            lacksAHome |= failure.equals(Optional.of(HomesQuestion.LACKS_A_HOME));
             note(home, failure.map(RevokeCall::codeOf).map(JsonWriter::wireName).orElse(STORED));
           });
     }

@@ -13,7 +13,7 @@ import lantern.base.topic.Topic;
  * Asks whether a process's config file lacks a home that others list. The question is a publish
  * with a wrong number, so it stores nothing, and a replica that has no objection just passes it on.
  */
-public final class RollCall {
+public final class HomesQuestion {
   /** The question has reached its lane's leader, and no replica on the way lists another home. */
   public static final Outcome COMPLETE = new Outcome.WrongSeq(0);
 
@@ -22,13 +22,13 @@ public final class RollCall {
   private static final String PATH = "homes/";
   private static final String AFTER_HOME = "/" + Topic.HIDDEN + "/" + PATH;
 
-  private RollCall() {}
+  private HomesQuestion() {}
 
   /** One question for each lane, since any one leader may have the asker's file. */
   public static List<Draft> to(Region home, Topology asker) {
     byte[] names =
         asker.regions().stream()
-            .map(RollCall::quoted)
+            .map(HomesQuestion::quoted)
             .collect(joining(",", "[", "]"))
             .getBytes(UTF_8);
     var wrongSeq = OptionalLong.of(Draft.MAX_RESET_SEQ);
@@ -42,7 +42,7 @@ public final class RollCall {
     Topic topic = draft.topic();
     if (!topic.name().startsWith(AFTER_HOME, topic.home().name().length())) return false;
     var names = new String(draft.data(), UTF_8);
-    return !topology.regions().stream().map(RollCall::quoted).allMatch(names::contains);
+    return !topology.regions().stream().map(HomesQuestion::quoted).allMatch(names::contains);
   }
 
   private static String quoted(Region home) {
