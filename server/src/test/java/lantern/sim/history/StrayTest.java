@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
@@ -205,6 +206,24 @@ class StrayTest {
     stray.kill();
     heal.run();
     assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), store(gateway));
+  }
+
+  @Test
+  @KnownBug("gateway-shuns-a-restored-home")
+  void butItFollowsARegionThatIsRestoredFromBeforeItGrew() {
+    create(Settings.of(3));
+    store(stray.listing(List.of(stray)).start());
+    var backup = stray.kill().snapshot();
+    grow();
+    var gateway = world.addGateway(stray.region);
+    store(gateway);
+
+    world.runFor(ofSeconds(1)).machines.forEach(Machine::wipe);
+    stray.restore(backup);
+    home.forEach(Machine::start);
+
+    home.forEach(this::store);
+    store(gateway);
   }
 
   /** From the one replica, which is stopped, to all three. */
