@@ -36,6 +36,7 @@ import lantern.replication.history.Lineage;
  * @param rollbacks how many of the home's witnessed rollbacks this lane has left behind in an
  *     earlier epoch. The lanes share their disks, so one that counts fewer than another may have
  *     gone back too, and ends its epoch.
+ * @param outages the time that counts towards no absence
  */
 record Configuration(
     SortedMap<ReplicaId, Voter> voters,
@@ -45,7 +46,8 @@ record Configuration(
     long changes,
     LoggedLevel level,
     SealKey sealKey,
-    long rollbacks) {
+    long rollbacks,
+    Outages outages) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
    *     because no earlier incarnation needs ruling out: every replica took part in the election,
@@ -64,7 +66,15 @@ record Configuration(
     var voters = new TreeMap<ReplicaId, Voter>();
     ids.forEach(id -> voters.put(id, Voter.VACANT));
     return new Configuration(
-        voters, List.of(), root, List.of(), 0, LoggedLevel.OF_EMPTY_LOG, SealKey.NONE, 0);
+        voters,
+        List.of(),
+        root,
+        List.of(),
+        0,
+        LoggedLevel.OF_EMPTY_LOG,
+        SealKey.NONE,
+        0,
+        Outages.NONE);
   }
 
   /** Earlier releases wrote fewer of the parts that follow the voters. */
@@ -78,8 +88,9 @@ record Configuration(
     var level = in.hasMore() ? LoggedLevel.read(in) : LoggedLevel.BASE;
     var sealKey = in.hasMore() ? SealKey.read(in) : SealKey.NONE;
     long rollbacks = in.hasMore() ? in.count() : 0;
+    var outages = in.hasMore() ? Outages.read(in) : Outages.NONE;
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, rollbacks);
+        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
@@ -101,7 +112,8 @@ record Configuration(
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
     out.packed(removed, id -> out.text(id.name())).number(changes);
     level.write(out);
-    if (rollbacks > 0) sealKey.write(out).number(rollbacks);
+    if (!outages.equals(Outages.NONE)) outages.write(sealKey.write(out).number(rollbacks));
+    else if (rollbacks > 0) sealKey.write(out).number(rollbacks);
     else if (!sealKey.equals(SealKey.NONE)) sealKey.write(out);
     return out.toBytes();
   }
@@ -157,7 +169,8 @@ record Configuration(
         has(id) ? changes : changes + 1,
         level,
         sealKey,
-        rollbacks);
+        rollbacks,
+        outages);
   }
 
   /**
@@ -168,27 +181,40 @@ record Configuration(
     changed.remove(id);
     var former = Stream.concat(removed.stream().filter(isListed), Stream.of(id)).toList();
     return new Configuration(
-        changed, absences, lineage, former, changes + 1, level, sealKey, rollbacks);
+        changed, absences, lineage, former, changes + 1, level, sealKey, rollbacks, outages);
   }
 
   Configuration with(List<Absence> absences) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, rollbacks);
+        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
   }
 
   Configuration with(LoggedLevel level) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, rollbacks);
+        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
   }
 
   Configuration with(SealKey sealKey) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, rollbacks);
+        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
+  }
+
+  Configuration with(Outages outages) {
+    return new Configuration(
+        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
   }
 
   Configuration withRollbacksAtLeast(long count) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, Math.max(rollbacks, count));
+        voters,
+        absences,
+        lineage,
+        removed,
+        changes,
+        level,
+        sealKey,
+        Math.max(rollbacks, count),
+        outages);
   }
 
   /** For the first entry of an epoch that a witness has caused. */
@@ -206,6 +232,7 @@ record Configuration(
         changes,
         level,
         sealKey,
-        rollbacks);
+        rollbacks,
+        outages);
   }
 }
