@@ -29,6 +29,23 @@ test('forming succeeds, though it voids the token of the command', async (t) => 
   equal(await form(), 0);
 });
 
+test('a token that has just been issued can apply a config to a home that is down', async (t) => {
+  const { machines, secret, config } = await oneMachineWithAuth(t);
+  const ask = (path: string, body?: object) => {
+    const claims = { sub: 'op', iat: Math.floor(Date.now() / 1000), lantern: { admin: true } };
+    const authorization = `Bearer ${signToken(secret, 3600, claims)}`;
+    return fetch(`http://${config.regions.lisbon[0].admin}/v1/${path}`, {
+      headers: { authorization, 'content-type': 'application/json' },
+      ...(body && { method: 'POST', body: JSON.stringify(body) }),
+    });
+  };
+  await machines.start('lisbon-1');
+  await until('the order is taken', async () => {
+    const { config_id } = await (await ask('state')).json();
+    return (await ask('config', { apply: config_id })).status === 202;
+  });
+});
+
 test('the only home revives no revoked token when it is rebuilt', async (t) => {
   const { machines, secret, config } = await oneMachineWithAuth(t);
   const issued = (secondsAgo: number) =>

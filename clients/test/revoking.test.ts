@@ -147,6 +147,13 @@ test('a user who is named by any whole number can be revoked, but not by a round
   });
 });
 
+test('a revocation holds that names a large number as 0.6.0 did', async () => {
+  const address = cluster.addresses('lisbon')[0] as string;
+  const token = tokenOf(cluster, ALL, { sub: 2 ** 65 });
+  equal((await revoke({ sub: '3.6893488147419103E19' })).status, 200);
+  await until('it is out', async () => `${await readAndWrite(address, token)}` === '401,401,401');
+});
+
 test('the commands date a token that has only a jti, and round `before` up', async () => {
   const payload = (await mint('--jti', 'c3', '--subscribe', '*')).split('.')[1] as string;
   equal(typeof JSON.parse(`${Buffer.from(payload, 'base64url')}`).iat, 'number');
@@ -195,7 +202,7 @@ test('an admin port that cannot learn of revocations shows its state, and nothin
   ]);
   await cluster.control('start', 'sydney-1');
   await until('it shows all', async () => (await ask('connections')) === 200);
-  deepEqual(statuses, [503, 503, 503, 409]);
+  deepEqual(statuses, [503, 503, 409, 409]);
 });
 
 test('a gateway lets no token write that was revoked while its replica was down', async () => {

@@ -8,6 +8,8 @@
 
 **Options.** Refusing those orders to every revocable token would be tighter. But an operator whose tokens all come from an identity provider could then never repair a home.
 
+**Wrong guess.** Applying a config seemed to be no repair, so it first needed proof. A model that was testing this fix followed the runbook for a home that has lost log files, and was refused. That order now takes a fresh token too. The same model saw a new token's first request told to restart the replica, since the wait for its lookups was as long as the wait for a stuck thread. The port now waits longer. `rebuilt-home.test.ts` holds the first change, and no test the second.
+
 **Tests.** `OperatorsTokensTest`, and in `revoking.test.ts` "an admin port that cannot learn of revocations".
 
-**Cost.** While its home is down, a revocable token gets no connections or usage, and can order no deletion or upgrade. A token that is both issued and revoked while a replica is apart can still force a repair there, for 10 minutes.
+**Cost.** While its home is down, a revocable token gets no connections or usage, and cannot finish an upgrade. A token that is both issued and revoked while a replica is apart can still force a repair there, for 10 minutes.

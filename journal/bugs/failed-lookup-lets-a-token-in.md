@@ -22,4 +22,4 @@ Reading found three more ways, which the same rules close:
 
 **Tests.** `NewerHomesTest`.
 
-**Cost.** In those cases good tokens that are older than the home get `not_ready` too.
+**Cost.** In those cases good tokens that are older than the home get `not_ready` too. At first a plain cut was enough for that, since [lookups then filled a gateway](cut-off-gateway-refuses-viewers.md). A model that was testing this fix saw 3,480 of 14,000 viewers lose their own region's topic. The fix of that other bug ended it.

@@ -10,4 +10,6 @@
 
 **Test.** `RevocableTokensTest`.
 
-**Cost.** An issuer whose clock is over 5 s ahead must be corrected before the upgrade. A refused token becomes good once Lantern's clock nears its `iat`, since it cannot be told from one that was issued then.
+**Cost.** An issuer whose clock is over 5 s ahead must be corrected before the upgrade.
+
+**What is left.** A refused token becomes good once Lantern's clock nears its `iat`, even if its user was revoked meanwhile. A model that was testing this fix showed that with an issuer 15 s ahead. By then the token has the bytes of one that was rightly issued after the revocation, which must work. Only a `before` that may be further ahead could reach it, and the API refuses that. `RevocableTokensTest` has a marked test.

@@ -13,6 +13,8 @@
 | 0, a negative or a large number, in the call | It is taken |
 | A number over 2^53, given to TypeScript's `revoke` | It is refused, since it has lost digits already |
 
+**Wrong guess.** Nobody seemed likely to have revoked a rounded name. But a model that was testing this fix found it in `/v1/connections`, revoked it under 0.6.0, and saw the upgrade revive the token. Such a token now answers to both names. Processes of 0.6.0 still know only the rounded one.
+
 **Tests.** `RevocableTokensTest`, and `revoking.test.ts` on real processes.
 
 **Cost.** An issuer of the first two kinds must change before the upgrade.

@@ -12,8 +12,6 @@ import java.util.Set;
 import lantern.base.access.Verdict.Accepted;
 import lantern.base.access.Verdict.Refused;
 import lantern.base.config.Config.Parties;
-import lantern.base.identity.RevocationKey;
-import lantern.base.identity.RevocationKey.Claim;
 import lantern.base.identity.TokenId;
 import lantern.base.topic.Sha256;
 import lantern.base.topic.Topic;
@@ -124,7 +122,7 @@ final class TokenClaims {
             Boolean.TRUE.equals(rights.get("admin")),
             Boolean.TRUE.equals(rights.get("revoke")),
             millis(expiry),
-            new TokenId(key(Claim.SUB, claims), key(Claim.JTI, claims), issuedAt),
+            TokenNames.id(claims, issuedAt),
             limits.get());
     return new Accepted(grant, user);
   }
@@ -133,11 +131,6 @@ final class TokenClaims {
   private static long issuedAt(Map<String, Object> claims) {
     long second = claims.get("iat") instanceof Number at ? at.longValue() : 0;
     return second > 0 && second < YEAR_10000_SECONDS ? second : 0;
-  }
-
-  private static @Nullable RevocationKey key(Claim claim, Map<String, Object> claims) {
-    Object name = claims.get(claim.toString());
-    return name == null ? null : RevocationKey.of(claim, name.toString());
   }
 
   /** The library writes and reads only arrays and objects. */

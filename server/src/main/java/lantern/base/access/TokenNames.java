@@ -5,9 +5,14 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.nimbusds.jose.Payload;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import lantern.base.identity.RevocationKey;
+import lantern.base.identity.RevocationKey.Claim;
+import lantern.base.identity.TokenId;
+import org.jspecify.annotations.Nullable;
 
 /** A token's {@code sub} and {@code jti}. A revocation must be able to spell each. */
 final class TokenNames {
@@ -26,6 +31,22 @@ final class TokenNames {
           claims.put(claim, parser.getBigIntegerValue());
       }
     }
+  }
+
+  /** Revocations that 0.6.0 stored may name a large number as it was rounded. */
+  static TokenId id(Map<String, Object> claims, long issuedAtSeconds) {
+    var rounded = new ArrayList<RevocationKey>(0);
+    for (Claim claim : Claim.BOTH) {
+      if (claims.get(claim.toString()) instanceof BigInteger it && it.bitLength() >= Long.SIZE)
+        rounded.add(RevocationKey.of(claim, Double.toString(it.doubleValue())));
+    }
+    return new TokenId(
+        key(Claim.SUB, claims), key(Claim.JTI, claims), issuedAtSeconds, List.copyOf(rounded));
+  }
+
+  private static @Nullable RevocationKey key(Claim claim, Map<String, Object> claims) {
+    Object name = claims.get(claim.toString());
+    return name == null ? null : RevocationKey.of(claim, name.toString());
   }
 
   /** Why no revocation could name the token, if it has a name at all. */

@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.identity.RevocationKey;
-import lantern.base.identity.RevocationKey.Claim;
 import lantern.base.identity.TokenId;
 import lantern.base.meter.RevocationMeters;
 import lantern.base.topic.Freshness;
@@ -240,9 +239,7 @@ public final class Revocations {
   void open(Pass pass) {
     if (pass.id.isRevocable()) start();
     var keys = new ArrayList<KeyInUse>(2);
-    for (Claim claim : Claim.BOTH) {
-      if (pass.id.key(claim) instanceof RevocationKey key) keys.add(use(key, pass.id.time(claim)));
-    }
+    for (RevocationKey key : pass.id.keys()) keys.add(use(key, pass.id.time(key.claim())));
     for (KeyInUse user : keys) user.add(pass);
     pass.keys = List.copyOf(keys);
 

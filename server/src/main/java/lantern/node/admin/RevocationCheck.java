@@ -1,5 +1,7 @@
 package lantern.node.admin;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,6 +25,8 @@ final class RevocationCheck {
           "it cannot learn which tokens are revoked; give a token that has just been issued, or"
               + " one with no sub and no jti");
 
+  private static final long RULING_SECONDS = 4;
+
   private RevocationCheck() {}
 
   static Optional<AdminReply> objection(Guard.Revoked revoked, TokenId token, HttpExchange exchange)
@@ -32,11 +36,17 @@ final class RevocationCheck {
         switch (exchange.getRequestURI().getRawPath()) {
           case "/v1/state", "/v1/cluster" -> Use.REPAIRING;
           case "/v1/members" -> mayLoseEvents(exchange) ? Use.FORCING : Use.REPAIRING;
+          case "/v1/config" -> Use.FORCING;
           case "/v1/topic" -> Use.READING;
           default -> Use.WRITING;
         };
     Optional<Region> home = use == Use.READING ? homeOfTopic(exchange) : Optional.empty();
-    Ruling ruling = ReplicaProbe.await(revoked.ruleOn(token, home, use));
+    // A new token may wait as long for its lookups as the port waits for a stuck thread.
+    Ruling ruling =
+        revoked
+            .ruleOn(token, home, use)
+            .completeOnTimeout(Ruling.UNKNOWN, RULING_SECONDS, SECONDS)
+            .join();
     return switch (ruling) {
       case GOOD -> Optional.empty();
       case UNKNOWN -> {

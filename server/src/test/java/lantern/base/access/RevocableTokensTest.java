@@ -1,5 +1,6 @@
 package lantern.base.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static lantern.base.access.TestKeyFolder.hs256;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -7,11 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import lantern.KnownBug;
 import lantern.base.access.Verdict.Accepted;
 import lantern.base.access.Verdict.Refused;
 import lantern.base.identity.RevocationKey;
 import lantern.base.identity.RevocationKey.Claim;
+import lantern.edge.port.protocol.RevokeBody;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +75,15 @@ class RevocableTokensTest {
           """)
   void noTokenIsDatedPastWhatARevocationCanName(String claims, long second) throws Exception {
     assertEquals(second, ((Accepted) verify(claims)).grant().id().issuedAtSeconds());
+  }
+
+  @Test
+  @KnownBug("future-iat-works-later")
+  void aCallWithTheIssuersTimeReachesATokenThatWillBeTakenLater() throws Exception {
+    byte[] call = "{\"sub\":\"bo\",\"before\":1800000001}".getBytes(UTF_8);
+    var madeEarlier = RevokeBody.parse(call, call.length, (1_800_000_000L - 15) * 1000);
+    var token = (Accepted) verify("\"sub\":\"bo\",\"iat\":1800000000");
+    assertTrue(token.grant().id().issuedAtSeconds() < madeEarlier.before());
   }
 
   private Verdict verify(String claims) throws Exception {
