@@ -105,6 +105,10 @@ export class FakeSocket {
     }
   }
 
+  fail() {
+    this.#listeners.get('error')?.({} as never);
+  }
+
   hangUp(code = 1006, reason = '') {
     this.#listeners.get('close')?.({ code, reason } as never);
   }

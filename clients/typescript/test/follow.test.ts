@@ -333,7 +333,7 @@ for (const seq of [5, 9]) {
   });
 }
 
-test('with no cursor it is believed, since a fresh one is the very same', async (t) => {
+test('a current snapshot needs no cursor', async (t) => {
   const { page, serve } = await board(t, { seq: 5 });
   await serve(5);
   deepEqual(page, { loads: 1, state: 'live' });

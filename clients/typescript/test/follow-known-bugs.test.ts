@@ -1,0 +1,90 @@
+// Bugs of `follow` that are still open.
+
+import { deepEqual, equal, ok } from 'node:assert/strict';
+import { test } from 'node:test';
+import { checksum } from '../src/checksum.ts';
+import type { Lantern, Snapshot } from '../src/index.ts';
+import { served } from './fake-replica.ts';
+import { range, TOPIC } from './fakes.ts';
+
+function open(lantern: Lantern, backend: () => Snapshot & { text: string }) {
+  const page = { text: '', state: '' };
+  lantern.follow(TOPIC, {
+    load() {
+      const snapshot = backend();
+      page.text = snapshot.text;
+      return snapshot;
+    },
+    onEvent() {},
+    onState: (state) => Object.assign(page, { state }),
+  });
+  return page;
+}
+
+test("a quiet board with no outbox is live again after an operator's reset", {
+  todo: 'known bug requested-reset-reloads-for-ever',
+}, async (t) => {
+  const { lantern, replica, run, runUntil } = served(t, 'passed');
+  replica.publish(TOPIC);
+  const page = open(lantern, () => ({ text: 'edited', seq: 1, cursor: 'e-1' }));
+  await runUntil('it is live', () => page.state === 'live');
+  replica.reset(TOPIC, 2, 'requested');
+  await run(60_000);
+  equal(page.state, 'live');
+});
+
+test('no page stays live on a cached snapshot of a lost history that has no cursor', {
+  todo: 'known bug stale-snapshot-believed',
+}, async (t) => {
+  const { lantern, replica, run, runUntil } = served(t, 'passed');
+  const cache = { text: 'lost', seq: 5 };
+  replica.topic(TOPIC).head = 5;
+  const early = open(lantern, () => cache);
+  await runUntil('it is live', () => early.state === 'live');
+  // The home loses its history, and gets five new edits, which the cache hides for a while.
+  replica.epoch = 'f';
+  replica.reset(TOPIC, 5, 'unknown_cursor');
+  await run(5_000);
+  const late = open(lantern, () => cache);
+  await run(5_000);
+  cache.text = 'current';
+  await run(120_000);
+  deepEqual(
+    [early, late].filter(({ state, text }) => state === 'live' && text !== 'current'),
+    [],
+  );
+});
+
+for (const [what, later] of [
+  ['ten edits a second follow it', range(300).map(() => checksum('right'))],
+  ['an edit with a null checksum follows it', [null]],
+] as const) {
+  test(`a handler that awaits does not hide a wrong event, if ${what}`, {
+    todo: 'known bug busy-board-is-never-checked',
+  }, async (t) => {
+    const { lantern, replica, seen, run, runUntil } = served(t, 'passed');
+    const page = { text: '', state: '' };
+    lantern.follow<{ text?: string }>(TOPIC, {
+      load() {
+        const seq = replica.topic(TOPIC).head;
+        page.text = seq === 0 ? 'first' : 'right';
+        return { seq, checksum: checksum(page.text) };
+      },
+      async onEvent({ data }) {
+        page.text = data.text ?? page.text;
+        await new Promise((animated) => setTimeout(animated, 300));
+      },
+      checksumOf: () => page.text,
+      onState: (state) => Object.assign(page, { state }),
+    });
+    await runUntil('it is live', () => page.state === 'live');
+    replica.publish(TOPIC, { text: 'wrong', checksum: checksum('right') });
+    for (const checksum of later) {
+      await run(100);
+      replica.publish(TOPIC, { checksum });
+    }
+    if (later.length === 1) await run(30_000);
+    ok(page.state !== 'live' || page.text === 'right', JSON.stringify(page));
+    deepEqual(seen, ['bad_checksum']);
+  });
+}
