@@ -1,61 +1,20 @@
 // The example app in Chromium, with React's development build, which StrictMode needs.
 
 import { deepEqual, equal } from 'node:assert/strict';
-import { spawn } from 'node:child_process';
-import { readFileSync } from 'node:fs';
-import { join } from 'node:path';
 import { test } from 'node:test';
-import type { Page } from 'playwright-core';
-import { answers, Cluster, end, freePort, LAUNCHER, ROOT, until } from './cluster.ts';
-import { tokenOf } from './people.ts';
-import { Postgres } from './postgres.ts';
-import { launchChromium } from './web.ts';
+import { until } from './cluster.ts';
+import { card, startExample } from './example.ts';
 
 test('two pages of the example follow moves, a freeze, a lost network, a restore, a wrong event and a removal', async (t) => {
-  const [cluster, postgres, browser, port] = await Promise.all([
-    Cluster.start('--regions', 'lisbon', '--replicas', '3', '--auth'),
-    Postgres.create(),
-    launchChromium(t),
-    freePort(),
-  ]);
-  await postgres.pool.query(readFileSync(join(ROOT, 'examples/board/schema.sql'), 'utf8'));
-  const env = {
-    ...process.env,
-    DATABASE_URL: postgres.url,
-    LANTERN_URL: cluster.addresses('lisbon').join(),
-    LANTERN_SECRET_FILE: join(cluster.folder, 'dev', 'jwt.key'),
-    LANTERN_TOKEN: tokenOf(cluster, {
-      subscribe: ['*'],
-      publish: ['*'],
-      reset: ['*'],
-      revoke: true,
-    }),
-    PORT: `${port}`,
-  };
-  const programs = [
-    spawn(LAUNCHER, ['outbox'], { env, cwd: cluster.folder, stdio: 'ignore' }),
-    spawn('node', ['--import=tsx', 'examples/board/server.ts'], {
-      env,
-      cwd: ROOT,
-      stdio: 'ignore',
-    }),
-  ];
-  t.after(async () => {
-    await Promise.all(programs.map((program) => end(program)));
-    await Promise.all([cluster.stop(), postgres.remove()]);
-  });
-  await until('the app answers', () => answers(`http://127.0.0.1:${port}/board`));
-
+  const { cluster, postgres, browser, site } = await startExample(t, ['lisbon'], 3);
   const [one, two] = [await browser.newPage(), await browser.newPage()];
   const sockets = new Set<{ url(): string }>();
   const errors: Error[] = [];
   two.on('websocket', (socket) => sockets.add(socket.on('close', () => sockets.delete(socket))));
   for (const page of [one, two]) {
     page.on('pageerror', (error) => errors.push(error));
-    await page.goto(`http://127.0.0.1:${port}`);
+    await page.goto(site);
   }
-  const card = (page: Page, column: string, name: string) =>
-    page.getByRole('group', { name: column }).getByRole('button', { name });
   const status = (state: string) => two.getByRole('status').getByText(state).waitFor();
 
   await card(one, 'todo', 'Design').click();

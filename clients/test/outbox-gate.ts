@@ -52,6 +52,12 @@ export class Gate {
     for (const client of this.#clients) client.destroy();
   }
 
+  /** New connections go to `target`. The open ones get no more answers, and are not closed. */
+  vanishFor(target: string): void {
+    this.#target = new URL(target);
+    for (const client of this.#clients) client.removeAllListeners('data').resume();
+  }
+
   #forward(client: Socket): void {
     const server = connect({ port: Number(this.#target.port), host: '127.0.0.1', noDelay: true });
     this.#clients.add(client);

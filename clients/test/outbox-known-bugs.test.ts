@@ -1,7 +1,13 @@
 // Bugs of the outbox that are still open.
 
-import { equal } from 'node:assert/strict';
+import { equal, ok } from 'node:assert/strict';
+import { writeFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
+import { pathToFileURL } from 'node:url';
+import { Lantern } from 'lantern-client';
+import WebSocket from 'ws';
+import { until } from './cluster.ts';
 import { type Page, Rig, soon } from './outbox-rig.ts';
 
 let rig: Rig;
@@ -45,4 +51,54 @@ test('a transaction can make a board again while its old rows wait', {
   t.after(() => session.query('rollback').then(() => session.release()));
   await session.query(`begin; delete from boards where topic = '${topic}'`);
   await rig.edit(topic, 1, session);
+});
+
+test('a page follows a move that it slept through, with a token for only the new name', {
+  todo: 'known bug slept-page-misses-a-move',
+}, async (t) => {
+  const { cluster } = rig;
+  const file = join(cluster.folder, 'movable.mjs');
+  const movable = cluster.example('guides/move-a-project.md', 'follow-moves.mjs');
+  writeFileSync(file, cluster.example('client.md', 'follow.mjs') + movable);
+  const { openMovableBoard } = await import(pathToFileURL(file).href);
+  let { topic } = await openEdited(t);
+  let token = () => cluster.token(4, ['lisbon/*', 'sydney/*']);
+  const addresses = cluster.addresses('sydney');
+  const lantern = new Lantern({ addresses, token: () => token(), WebSocket, onError() {} });
+  t.after(() => lantern.close());
+  const page: Page = { topic: 'sydney/known/moved', loads: 0, lives: 0 };
+  openMovableBoard(
+    lantern,
+    topic,
+    async () => ({ ...(await rig.fetchBoard(topic)), topic }),
+    (cards: object) => Object.assign(page, { cards }),
+    (state: string) => Object.assign(page, { state }),
+  );
+  await until('it is live', () => page.state === 'live');
+  token = () => {
+    throw new Error('the page is asleep');
+  };
+  await until('its token has expired', () => lantern.state === 'connecting');
+  await rig.postgres.pool.query('update boards set topic = $1 where topic = $2', [
+    page.topic,
+    topic,
+  ]);
+  topic = page.topic;
+  await rig.edit(topic);
+  await rig.drained();
+  token = () => cluster.token(600, ['sydney/*']);
+  await until('it is back', () => lantern.state === 'connected');
+  await rig.agree([page], 'live', soon);
+});
+
+test('a page is soon live after its board is copied into a second database', {
+  todo: 'known bug idle-copy-wins',
+}, async (t) => {
+  const topic = 'lisbon/known/copied';
+  const { pages } = await rig.openCopied(t, topic);
+  await rig.heartbeat();
+  await rig.heartbeat();
+  await rig.agree(pages, 'live', soon);
+  const [later] = await rig.open(t, 'sydney', [topic]);
+  ok(Number(later?.loads) <= 3, `one that opened later loaded ${later?.loads} times`);
 });

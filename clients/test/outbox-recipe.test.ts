@@ -1,12 +1,12 @@
 // What the manual's backend and page add to the relay: the checksum, the snapshot's topic and the
-// pulse. Also what the manual says of an application that leaves them out.
+// pulse.
 
-import { deepEqual, equal, match, notDeepEqual, rejects } from 'node:assert/strict';
+import { deepEqual, equal, match, rejects } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { checksum } from '../typescript/src/checksum.ts';
 import { range } from '../typescript/test/fakes.ts';
 import { answers, end, freePort, until } from './cluster.ts';
-import { type Page, Rig } from './outbox-rig.ts';
+import { Rig } from './outbox-rig.ts';
 
 let rig: Rig;
 let count = 0;
@@ -35,11 +35,6 @@ async function open(t: TestContext, topic: string, backend: (topic: string) => P
   const page = rig.follow(rig.connect(t, 'sydney'), topic, () => backend(topic));
   await rig.agree([page]);
   return page;
-}
-
-async function assertLiveAndWrong(page: Page) {
-  equal(page.state, 'live');
-  notDeepEqual(page.cards, (await rig.fetchBoard(page.topic)).board);
 }
 
 /** The docs' pulse, on a pool that stands for one backend process. */
@@ -78,7 +73,7 @@ for (const [encoding, ...moreKeys] of [['UTF8', '😀', '\uffee1', '\u2028'], ['
   });
 }
 
-test('an event that misdescribes its change leaves only a page with no checksum wrong', async (t) => {
+test('a page with the checksum mends an event that misdescribes its change', async (t) => {
   const { topic } = await startEdited(t);
   const [checked, unchecked] = [
     await open(t, topic, withChecksum),
@@ -98,8 +93,6 @@ test('an event that misdescribes its change leaves only a page with no checksum 
     [topic],
   );
   await rig.agree([checked]);
-  await until('the other has the event', () => 'a' in { ...unchecked.cards });
-  await assertLiveAndWrong(unchecked);
 });
 
 test('a page is not live on a cached snapshot that was read in two statements', async (t) => {
@@ -194,7 +187,7 @@ test('only a role that may update the boards can send the pulse', async (t) => {
   equal(pulse.rowCount, 1);
 });
 
-test('an application moves to a copy without its relay, and only the pulse tells its pages', async (t) => {
+test('an application moves to a copy without its relay, and the pulse tells its pages', async (t) => {
   const { topic } = await startEdited(t);
   const page = await open(t, topic, withChecksum);
   await rig.heartbeat();
@@ -206,7 +199,6 @@ test('an application moves to a copy without its relay, and only the pulse tells
   const beat = async () => JSON.parse((await rig.docs.fetchBoard(left, topic)).generation).beat;
   const first = await beat();
   await until('a heartbeat has passed', async () => (await beat()) > first + 1);
-  await assertLiveAndWrong(page);
 
   // As if the backend had sent the pulse until it moved.
   const backend = startBackend(t, old);

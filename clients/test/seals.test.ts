@@ -3,7 +3,7 @@
 import { deepEqual, equal, match, notEqual } from 'node:assert/strict';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
-import { after, before, test } from 'node:test';
+import { after, before, type TestContext, test } from 'node:test';
 import WebSocket from 'ws';
 import { Lantern, Publisher } from '../typescript/src/index.ts';
 import { until } from './cluster.ts';
@@ -96,32 +96,37 @@ test("a publisher's seal resets a viewer that never saw the lost event", async (
   notEqual(await judged('rollback'), 0);
 });
 
-test("so does a page's, on a gateway of another region", async (t) => {
-  const rollBack = await snapshot();
-  const lost = await store();
-  let hasSeal = false;
-  let isAway = false;
+/** A page that cannot connect while `link.isAway`. */
+function openWitness(t: TestContext) {
+  const link = { hasSeal: false, isAway: false };
   const page = new Lantern({
     addresses: [sydneyGateway],
     onError: () => {},
     WebSocket: class extends WebSocket {
       constructor(url: string) {
-        if (isAway) throw new Error('the page is offline');
+        if (link.isAway) throw new Error('the page is offline');
         super(url);
-        this.on('message', (frame) => (hasSeal ||= `${frame}`.includes('"type":"seal"')));
+        this.on('message', (frame) => (link.hasSeal ||= `${frame}`.includes('"type":"seal"')));
       }
     },
   });
   t.after(() => page.close());
+  return { page, link };
+}
+
+test("so does a page's, on a gateway of another region", async (t) => {
+  const rollBack = await snapshot();
+  const lost = await store();
+  const { page, link } = openWitness(t);
   // This topic lost nothing, so its cursor is as good as before.
   const reasons: string[] = [];
   page.subscribe('lisbon/quiet', { onEvent() {}, onReset: ({ reason }) => reasons.push(reason) });
-  await until('the page has a seal', () => hasSeal);
-  isAway = true;
+  await until('the page has a seal', () => link.hasSeal);
+  link.isAway = true;
   await rollBack();
   equal(await store(), lost, 'the home alone cannot tell');
 
-  isAway = false;
+  link.isAway = false;
 
   await until('the epoch ends', async () => epochOf(await store()) !== epochOf(lost));
   await until('the page is reset', () => reasons.length > 0);
@@ -155,4 +160,30 @@ test('no seal ends the epoch after a power cut, and neither does a forged one', 
   equal(epochOf(await store()), epoch);
   equal(await judged('rollback'), 0);
   notEqual(await judged('unsigned'), 0);
+});
+
+test('a page that holds the seal of a lost event is reset before it is given another', {
+  todo: 'known bug witness-skips-before-its-verdict',
+}, async (t) => {
+  const rollBack = await snapshot();
+  const lost = await store();
+  const { page, link } = openWitness(t);
+  const seen: string[] = [];
+  page.subscribe(TOPIC, {
+    cursor: lost,
+    onEvent: () => seen.push('event'),
+    onReset: () => seen.push('reset'),
+    onState: (state) => state === 'live' && seen.push(state),
+  });
+  await until('the page is live, with a seal', () => link.hasSeal && seen.includes('live'));
+  link.isAway = true;
+  await rollBack();
+  await store(); // It takes the lost event's number, so the page will never be sent it.
+  await store();
+  seen.length = 0;
+
+  link.isAway = false;
+
+  await until('the page is reset', () => seen.includes('reset'));
+  deepEqual(seen.slice(0, seen.indexOf('reset')), []);
 });

@@ -8,8 +8,7 @@ import { Lantern, Publisher, type Snapshot } from 'lantern-client';
 import WebSocket from 'ws';
 import { Cluster, until } from './cluster.ts';
 
-/** One board is edited after the first restore. Any later restore loses nothing. */
-async function checkOldSnapshots(t: TestContext, restores: number) {
+async function startHome(t: TestContext) {
   const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1', '--gateways', '1');
   t.after(() => cluster.stop());
   const [replica] = cluster.addresses('lisbon') as [string];
@@ -28,6 +27,12 @@ async function checkOldSnapshots(t: TestContext, restores: number) {
     work();
     await cluster.restart('lisbon-1');
   }
+  return { cluster, replica, backUp, restore, publish, whileStopped };
+}
+
+/** One board is edited after the first restore. Any later restore loses nothing. */
+async function checkOldSnapshots(t: TestContext, restores: number) {
+  const { cluster, replica, backUp, restore, publish, whileStopped } = await startHome(t);
   const quiet = await publish('lisbon/quiet');
   await publish('lisbon/edited');
   await whileStopped(backUp);
@@ -76,3 +81,27 @@ test('a new page believes an old snapshot only of a board that has not been edit
   checkOldSnapshots(t, 1));
 
 test('also once the epoch has changed again', (t) => checkOldSnapshots(t, 2));
+
+test('a quiet board is live after a second restore has lost its edits since the first', {
+  todo: 'known bug quiet-board-stays-catching-up',
+}, async (t) => {
+  const { replica, backUp, restore, publish, whileStopped } = await startHome(t);
+  const topic = 'lisbon/quiet';
+  await publish(topic);
+  await whileStopped(() => {
+    backUp();
+    restore();
+  });
+  await publish('lisbon/other');
+  await whileStopped(backUp);
+  const current = await publish(topic);
+  await whileStopped(restore);
+
+  const lantern = new Lantern({ addresses: [replica], WebSocket });
+  t.after(() => lantern.close());
+  const load = t.mock.fn(() => current);
+  const page = { state: '' };
+  lantern.follow(topic, { load, onEvent() {}, onState: (state) => Object.assign(page, { state }) });
+  await until('it is judged', () => page.state === 'live' || load.mock.callCount() > 4);
+  equal(page.state, 'live');
+});

@@ -8,7 +8,7 @@
 
 **Fix.** A page [proves that its snapshot is current](../snapshots-newer-than-their-topic.md).
 
-**Test.** "a copy of a board in a second database" in `outbox-strangers.test.ts`.
+**Test.** "a copy of a board in a second database" in `outbox-strangers.test.ts`. The wait that is left has a marked test in `outbox-known-bugs.test.ts`.
 
 **Cost.** Until the next edit, each page that opens waits 10 to 15 s. In the script, a new page was `live` for 85% of its first minute, and loaded 7 times.
 

@@ -16,7 +16,7 @@
 
 **Fix, for any move.** The backend sends [a pulse](../pulse-and-checksum.md) to the database that it uses. The manual's recipe and the example do.
 
-**Test.** The last in `outbox-recipe.test.ts`, which also shows that a page stays `live` and wrong with no pulse.
+**Test.** The last in `outbox-recipe.test.ts`. With no pulse a page still stays `live` and wrong, which has a marked test in `outbox-blind-spots.test.ts`.
 
 ## Why nothing can do without the pulse
 

@@ -12,4 +12,4 @@ The same holds for a snapshot whose cards and number come from two statements: `
 
 **Fix.** The application sends [a checksum of the board](../pulse-and-checksum.md) with each snapshot and event, and the page computes the same. The manual's recipe and the example do. That is no fix for programs that lack it.
 
-**Tests.** `checksum.test.ts`, and `outbox-recipe.test.ts`, which also shows that a page with no checksum stays `live` and wrong.
+**Tests.** `checksum.test.ts` and `outbox-recipe.test.ts`. A page with no checksum still stays `live` and wrong, which has a marked test in `outbox-blind-spots.test.ts`.

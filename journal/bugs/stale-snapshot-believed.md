@@ -34,7 +34,7 @@ An earlier guess here was that this needs a new format on disk. The marks are he
 
 ## Left to the user
 
-With no `cursor`, a stale `{seq: 5}` is the very answer that a fresh one is. No fix is possible, and a test in `follow.test.ts` asserts it.
+With no `cursor`, a stale `{seq: 5}` is the very answer that a fresh one is. No page can tell them apart by one load. It is still open, with a marked test in `follow-known-bugs.test.ts`.
 
 ## A cache that outlives two epochs
 

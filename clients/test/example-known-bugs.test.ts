@@ -1,0 +1,70 @@
+// Bugs of the example app that are still open.
+
+import { equal } from 'node:assert/strict';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { Page } from 'playwright-core';
+import { card, startExample } from './example.ts';
+
+/** With this, each SIGUSR2 makes 90 s pass in a Node process. */
+const LEAPING_CLOCK = `--import=data:text/javascript,${encodeURIComponent(`
+  process.on('SIGUSR2', () => {
+    const now = performance.now.bind(performance);
+    performance.now = () => now() + 90_000;
+  })`)}`;
+
+const goesLive = (page: Page) => page.getByRole('status').getByText('live').waitFor();
+
+async function namesItsOwnGuest(page: Page, timeout?: number) {
+  const user = /guest-\w+/.exec(await page.getByText('You are').innerText());
+  await page.getByText(`The newest guest is ${user}.`).waitFor({ timeout });
+}
+
+test('a card that was clicked loses its outline once the pointer is elsewhere', {
+  todo: 'known bug example-keeps-an-outline',
+}, async (t) => {
+  const { browser, site } = await startExample(t, ['lisbon'], 1);
+  const [one, two] = [await browser.newPage(), await browser.newPage()];
+  for (const page of [one, two]) await page.goto(site);
+  const outline = two.locator('[style*=orange]');
+  // It is its column's last, so no other card slides under the pointer.
+  await card(one, 'todo', 'Design').hover();
+  await outline.waitFor();
+  await card(one, 'todo', 'Design').click();
+  for (const page of [one, two]) await card(page, 'doing', 'Design').waitFor();
+  await one.mouse.move(600, 600, { steps: 5 });
+  await outline.waitFor({ state: 'detached', timeout: 5_000 });
+});
+
+test('a restart of its server tells no guest that they were removed', {
+  todo: 'known bug example-claims-a-removal',
+}, async (t) => {
+  const { browser, site, restartServer } = await startExample(t, ['lisbon'], 1);
+  const page = await browser.newPage();
+  await page.clock.install();
+  await page.goto(site);
+  await goesLive(page);
+  await restartServer();
+  await Promise.all([page.waitForResponse(/\/token/), page.clock.fastForward('15:00')]);
+  await sleep(2_000);
+  equal(await page.getByText('You were removed').count(), 0);
+});
+
+test('a guest who came during a long cut is named as the newest after it', {
+  todo: 'known bug example-names-an-older-guest',
+}, async (t) => {
+  const { cluster, browser, site, restartServer } = await startExample(t, ['lisbon', 'sydney'], 1);
+  const server = await restartServer(LEAPING_CLOCK);
+  const [older, newer] = [await browser.newPage(), await browser.newPage()];
+  await older.goto(site);
+  await namesItsOwnGuest(older);
+  await cluster.control('cut', 'sydney');
+  await older.getByRole('status').getByText('cut_off').waitFor();
+  await newer.goto(site);
+  await newer.getByText('You are').waitFor();
+  server.kill('SIGUSR2');
+  await sleep(5_000);
+  await cluster.control('heal');
+  await goesLive(newer);
+  await namesItsOwnGuest(newer, 10_000);
+});

@@ -1,0 +1,125 @@
+// Open bugs by which a page misjudges its database: `live` when it is wrong, or late when all is well.
+
+import { equal } from 'node:assert/strict';
+import { after, before, type TestContext, test } from 'node:test';
+import { isDeepStrictEqual } from 'node:util';
+import pg from 'pg';
+import { until } from './cluster.ts';
+import { Gate } from './outbox-gate.ts';
+import { Rig, soon } from './outbox-rig.ts';
+
+let rig: Rig;
+
+before(async () => {
+  rig = await Rig.start();
+});
+after(() => rig.stop());
+
+/** A live page, on a database of its own. Its backend has no checksum. */
+async function openEdited(t: TestContext, name: string) {
+  const topic = `lisbon/${name}/board`;
+  const { url, pool } = await rig.addDatabase(t, name);
+  rig.startRelay(t, { url });
+  const backend = { pool };
+  const fetchBoard = () => rig.docs.fetchBoard(backend.pool, topic);
+  const page = rig.follow(rig.connect(t, 'sydney'), topic, fetchBoard);
+  const isRight = async () => isDeepStrictEqual(page.cards, (await fetchBoard()).board);
+  await until('the relay has begun', () => page.state === 'live');
+  await rig.edit(topic, 1, pool);
+  await until('the page has the edit', () => page.state === 'live' && isRight());
+  return {
+    pool,
+    url,
+    page,
+    soonHonest: (limitMs?: number) =>
+      soon('the page is right, or not live', () => page.state !== 'live' || isRight(), limitMs),
+    async moveAndEdit() {
+      await rig.postgres.failOver();
+      backend.pool = rig.postgres.connect(rig.postgres.url.replace(/postgres$/, name));
+      t.after(() => backend.pool.end());
+      await rig.edit(topic, 1, backend.pool);
+      return backend.pool;
+    },
+  };
+}
+
+/** Holds a pulse's transaction open until the test ends. */
+async function beginPulse(t: TestContext, connectionString: string) {
+  const session = new pg.Client({ connectionString }).on('error', () => {});
+  await session.connect();
+  t.after(() => session.end());
+  await session.query('begin; select lantern_pulse()');
+}
+
+test('a page does not stay live with an event that misdescribes its change', {
+  todo: 'known bug known-misdescribed',
+}, async (t) => {
+  const { pool, soonHonest } = await openEdited(t, 'misdescribed');
+  await pool.query(`with board as (
+      update boards set seq = seq + 1, cards = cards || '{"a": "done"}' returning *)
+    insert into outbox select topic, seq, '{"card": "a", "column": "doing"}' from board`);
+  await soonHonest();
+});
+
+test('nor when the application moves to a copy and the relay does not', {
+  todo: 'known bug known-app-moved',
+}, async (t) => {
+  const { moveAndEdit, soonHonest } = await openEdited(t, 'moved');
+  await moveAndEdit();
+  await soonHonest();
+});
+
+test('nor when an idle backend stays behind too, and sends its pulse', {
+  todo: 'known bug old-backend-fools-the-pulse',
+}, async (t) => {
+  const { pool, moveAndEdit, soonHonest } = await openEdited(t, 'fooled');
+  rig.recipe.withPulse(pool);
+  rig.recipe.withPulse(await moveAndEdit());
+  await soonHonest();
+});
+
+test('a pulse inside an open transaction does not silence the others', {
+  todo: 'known bug open-transaction-stops-the-pulse',
+}, async (t) => {
+  const { pool, url, page } = await openEdited(t, 'held');
+  await pool.query('select lantern_pulse()');
+  await beginPulse(t, url);
+  rig.recipe.withPulse(pool);
+  await soon('it lags', () => page.state !== 'live').catch(() => {});
+  equal(page.state, 'live');
+});
+
+test("a pulse is recorded while that of another schema's outbox commits", {
+  todo: 'known bug two-outboxes-drop-pulses',
+}, async (t) => {
+  const addOutbox = async (name: string) => {
+    await rig.postgres.pool.query(`create role ${name} login superuser; create schema ${name};
+      alter role ${name} set search_path = ${name}; alter role ${name} set lock_timeout = '10s'`);
+    const url = rig.postgres.url.replace('app@', `${name}@`);
+    const pool = rig.postgres.connect(url);
+    t.after(() => pool.end());
+    await pool.query(rig.cluster.example('outbox.md', 'outbox.sql'));
+    const relay = rig.startRelay(t, { url, flags: ['--name', name] });
+    await until('its relay has begun', () => relay.log.includes('has claimed'));
+    return { url, pool };
+  };
+  const [north, south] = [await addOutbox('north'), await addOutbox('south')];
+  await beginPulse(t, north.url);
+  await south.pool.query('select lantern_pulse()');
+  const pulses = `select from south_lantern.lantern_generations where home = '/pulse'`;
+  equal((await south.pool.query(pulses)).rowCount, 1);
+});
+
+test("a relay soon follows its database's name, though the old primary has gone silent", {
+  todo: 'known bug vanished-primary-stalls-the-relay',
+}, async (t) => {
+  const topic = 'lisbon/vanished/board';
+  const gate = await Gate.before(t, rig.postgres.url);
+  const relay = rig.startRelay(t, { url: gate.url });
+  await until('it has begun', () => relay.log.includes('claimed the boards of lisbon'));
+  await rig.heartbeat();
+  await rig.postgres.failOver();
+  gate.vanishFor(rig.postgres.url);
+  await rig.edit(topic);
+  await soon('the edit has been relayed', async () => (await rig.waiting(topic)) === 0, 20_000);
+});

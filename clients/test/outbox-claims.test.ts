@@ -1,0 +1,136 @@
+// Open bugs by which a board is left without an owner, or one bad board holds a relay up.
+
+import { deepEqual, rejects } from 'node:assert/strict';
+import { readdirSync, rmSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { after, before, type TestContext, test } from 'node:test';
+import { Publisher } from 'lantern-client';
+import type pg from 'pg';
+import { outcomes, range } from '../typescript/test/fakes.ts';
+import { answers, freePort, until } from './cluster.ts';
+import { type RelayOptions, Rig, soon } from './outbox-rig.ts';
+import { tokenOf } from './people.ts';
+
+let rig: Rig;
+
+before(async () => {
+  // So that no other region can give a lost lane back.
+  rig = await Rig.start('--write-only', 'sydney');
+});
+after(() => rig.stop());
+
+function publishForeign(topic: string) {
+  const options = { addresses: rig.cluster.addresses('lisbon'), token: rig.cluster.token(600) };
+  return new Publisher(options).publish(topic, { card: 'foreign', column: 'done' });
+}
+
+/** Boards with no row in the outbox, since a row would claim its own topic. */
+async function addIdle(db: pg.Pool, topics: string[]) {
+  await db.query(`insert into boards select unnest($1::text[]), 0, '{}'`, [topics]);
+  await db.query(`set local lantern.relay = 'on'; delete from outbox`);
+}
+
+const startRelay = (t: TestContext, options?: RelayOptions) =>
+  rig.startRelay(t, { replicas: rig.cluster.addresses('lisbon').join(), ...options });
+const passesOf = ({ log }: { log: string }) => log.split('claimed the boards of lisbon').length - 1;
+
+test("a live page shows no stranger's event on a board that has yet to be claimed", {
+  todo: 'known bug unclaimed-board-shows-a-stranger',
+}, async (t) => {
+  const topic = 'lisbon/unclaimed/board';
+  const relay = startRelay(t);
+  await until('it has claimed', () => passesOf(relay));
+  // As a relay of 0.5.0 leaves a board during an upgrade: its one event named no writer.
+  await rig.postgres.pool.query(`insert into boards values ('${topic}', 1, '{}');
+    insert into outbox values ('${topic}', 1, '1'); set constraints all immediate;
+    set local lantern.relay = 'on'; delete from outbox`);
+  await publishForeign(topic);
+  const page = { state: '', shownAs: [] as string[], loads: 0 };
+  rig.connect(t, 'lisbon').follow(topic, {
+    load: () => rig.fetchBoard(topic).finally(() => page.loads++),
+    onEvent: () => page.shownAs.push(page.state),
+    onState: (state) => Object.assign(page, { state }),
+  });
+  await until('it is live', () => page.state === 'live');
+  const { loads } = page;
+  const [outcome] = await outcomes([publishForeign(topic)]);
+  await until('it has an effect', () => outcome !== 2 || page.shownAs[0] || page.loads > loads);
+  deepEqual(
+    page.shownAs.filter((state) => state === 'live'),
+    [],
+  );
+});
+
+test('a board named `_lantern` does not keep the others from being claimed', {
+  todo: 'known bug one-board-stops-all-claims',
+}, async (t) => {
+  const { url, pool } = await rig.addDatabase(t, 'reserved');
+  await addIdle(pool, ['lisbon/acme/_lantern', ...range(1_100).map((n) => `lisbon/shop/${n}`)]);
+  const relay = startRelay(t, { url });
+  await until('it has tried', () => /claim(ed)? the boards of lisbon/.test(relay.log));
+  await soon('it has claimed', () => passesOf(relay), 5_000).catch(() => {});
+  await rejects(publishForeign('lisbon/shop/999'), /has an owner/);
+});
+
+async function assertClaimsUnderLimit(t: TestContext, boards: number, events_per_s: number) {
+  const name = `limited${events_per_s}`;
+  const { url, pool } = await rig.addDatabase(t, name);
+  const topics = range(boards).map((n) => `lisbon/${name}/${n}`);
+  await addIdle(pool, topics);
+  const grant = { publish: ['lisbon/*'], reset: ['lisbon/*'], limits: { events_per_s } };
+  writeFileSync(join(rig.cluster.folder, name), tokenOf(rig.cluster, grant, { sub: name }));
+  const relay = startRelay(t, { url, tokenFile: name });
+  await soon('it has claimed', () => passesOf(relay), 30_000);
+  await Promise.all(topics.map((topic) => rejects(publishForeign(topic), /has an owner/)));
+}
+
+test(
+  'a relay whose token allows 50 events a second claims 900 boards',
+  {
+    todo: 'known bug limited-relay-never-claims',
+  },
+  (t) => assertClaimsUnderLimit(t, 900, 50),
+);
+
+test(
+  'one whose token allows 10 starts a generation, and claims its one board',
+  {
+    todo: 'known bug limited-relay-never-beats',
+  },
+  (t) => assertClaimsUnderLimit(t, 1, 10),
+);
+
+test('a relay is ready again once a board with a malformed topic has been renamed', {
+  todo: 'known bug renamed-bad-board-keeps-relay-unready',
+}, async (t) => {
+  const { url, pool } = await rig.addDatabase(t, 'renamed');
+  const admin = `127.0.0.1:${await freePort()}`;
+  const isReady = () => answers(`http://${admin}/readyz`);
+  startRelay(t, { url, flags: ['--admin', admin] });
+  await until('it is ready', isReady);
+  await rig.edit('lisbon/renamed//board', 1, pool);
+  await until('it has noticed', async () => !(await isReady()));
+  await pool.query(`update boards set topic = 'lisbon/renamed/board'`);
+  const isDrained = async () => (await pool.query('select from outbox')).rowCount === 0;
+  await soon('it is ready, with no row left', async () => (await isReady()) && isDrained());
+});
+
+test('idle boards are claimed again when one lane loses its history', {
+  todo: 'known bug outbox-misses-one-lanes-epoch',
+}, async (t) => {
+  const { url, pool } = await rig.addDatabase(t, 'lanes');
+  const topics = range(32).map((n) => `lisbon/lanes/${n}`);
+  await addIdle(pool, topics);
+  const relay = startRelay(t, { url });
+  await until('it has claimed', () => passesOf(relay));
+  await rig.cluster.control('kill', 'lisbon-1');
+  const lanes = join(rig.cluster.folder, 'dev/data/lisbon-1/lanes');
+  for (const name of readdirSync(lanes))
+    if (/^lisbon\.3\..*\.log$/.test(name)) rmSync(join(lanes, name));
+  await rig.cluster.restart('lisbon-1');
+  await soon('it has claimed again', () => passesOf(relay) > 1).catch(() => {});
+  deepEqual(
+    await outcomes(topics.map(publishForeign)),
+    topics.map(() => 'forbidden'),
+  );
+});
