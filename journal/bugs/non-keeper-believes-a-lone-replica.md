@@ -6,7 +6,9 @@
 
 **Cause.** A home replica's mandate was judged against the local copy of each lane, and passed where there was none. That is sound only if some other lane of the home is kept.
 
-**Fix.** A replica that keeps none goes by `ReportedVoters`. It takes every listed replica for a voter, until a replica that it believes, and whose home commits, reports fewer. The count falls only when one process shows first the larger and then the smaller number. A stray has never shown the larger.
+**Fix.** A replica that keeps none goes by `ReportedVoters`. It takes every listed replica for a voter, until a replica that it believes, and whose home commits, reports fewer. A stray is never believed, so it cannot lower the count.
+
+The first version remembered the number in the mandate, which includes replicas that hold the log without a vote. A model that tested the fix moved a home, and then switched the old site off. A replica whose tunnels had all led there refused the three new voters as half of six. A mandate now also gives the number that vote.
 
 `lantern form` made the same mistake. Most replicas of a region could say that they held nothing of a home, while all who keep it were silent. It now waits for most of each column.
 
@@ -14,4 +16,4 @@
 
 **Test.** `NonKeeperTest`, for both reasons to keep no lane, and `FormingCheckTest`.
 
-**Cost.** The count is only in memory. Suppose that half or more of a home's listed replicas neither vote nor run, as early in a move. Such a replica then refuses that home's publishes if it restarts, or if it was cut off while those voters were removed. That ends when they start, or leave the file. No message has changed.
+**Cost.** The count is only in memory. Suppose that half or more of a home's listed replicas neither vote nor run, as early in a move. Such a replica then refuses that home's publishes if it restarts, or if it was cut off while those voters were removed. That ends when they start, or leave the file. Earlier releases skip the new number.

@@ -44,11 +44,12 @@ final class Electorates implements Mandates {
   public Mandate own(int lane) {
     var group = groups.get(lane);
     int listed = topology.replicas(group.lane.id().home()).size();
-    int voters = group.configuration().voters().size();
+    int seats = group.configuration().voters().size();
+    int voters = seats;
     // A home that was restored from before it grew has few voters, but the rest hold its log.
     if (!isMost(voters, listed)) voters = Math.max(voters, group.rivals.holders());
     var lineage = isMost(voters, listed) ? Lineage.NONE : group.rivals.ownLineage();
-    return new Mandate(listed, voters, lineage.newest(LANDMARKS_SHOWN));
+    return new Mandate(listed, voters, lineage.newest(LANDMARKS_SHOWN), seats);
   }
 
   @Override

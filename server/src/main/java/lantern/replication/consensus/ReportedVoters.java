@@ -26,13 +26,11 @@ final class ReportedVoters {
   }
 
   /**
-   * Takes two mandates that one working replica has shown in turn. The count falls only on the word
-   * of a replica that was believed before the fall, which a stray never was.
+   * Takes two mandates that one working replica has shown in turn. The count changes only on the
+   * word of a replica that is believed, or was just before, which a stray never was.
    */
   void hear(LaneId lane, Mandate earlier, Mandate latest) {
-    if (size(latest) < size(earlier) && backs(lane, earlier)) counts.put(lane, size(latest));
-    else if (backs(lane, latest)) counts.merge(lane, size(latest), Math::max);
-    counts.computeIfPresent(lane, (_, _) -> count(lane));
+    if (backs(lane, earlier) || backs(lane, latest)) counts.put(lane, latest.seats());
   }
 
   private int count(LaneId lane) {

@@ -215,7 +215,7 @@ final class LaneRelay implements Children.Host {
       case Credit credit -> outlets.receive(link, credit);
       case Stop stop -> outlets.receive(link, stop, nowNanos);
       case Fetch fetch -> repair.answer(link, fetch, nowNanos);
-      case Fetched fetched -> repair.receive(link, fetched);
+      case Fetched fetched -> repair.receive(link, fetched, nowNanos);
       case Held held -> {
         if (isTakenIn()) intake.inherit(held, nowNanos);
       }

@@ -15,7 +15,7 @@ final class OtherCopies {
   private final boolean isRestored;
 
   /** It stays true, so that a search for lost entries ends if nobody is left to ask. */
-  private volatile boolean hasListedOthers;
+  private volatile boolean hasAnyToAsk;
 
   /**
    * @param isRestored see {@link Origin#isCopy}
@@ -26,21 +26,18 @@ final class OtherCopies {
     list(topology);
   }
 
+  /** A restored folder starts a new epoch, in which other regions fetch the lane from here. */
   void list(Topology topology) {
-    if (topology.regions().size() > 1 || !topology.neighbours(self).isEmpty()) {
-      hasListedOthers = true;
-    }
+    boolean mayAskAbroad = topology.regions().size() > 1 && !isRestored;
+    if (mayAskAbroad || !topology.neighbours(self).isEmpty()) hasAnyToAsk = true;
   }
 
   boolean isOnlyVoter(Entry configuration) {
     return VoterSeats.idsIn(configuration).equals(Set.of(self));
   }
 
-  /**
-   * Whether lost files are a hole to be filled, since no other voter could give the whole lane. A
-   * restored folder starts a new epoch, in which the others fetch the lane from here.
-   */
+  /** Whether lost files are a hole to be filled, since no other voter could give the whole lane. */
   boolean mendsLostFiles(Entry configuration) {
-    return hasListedOthers && !isRestored && isOnlyVoter(configuration);
+    return hasAnyToAsk && isOnlyVoter(configuration);
   }
 }

@@ -79,6 +79,28 @@ class FaintEvidenceTest {
   }
 
   @Test
+  @KnownBug("gateway-forgets-its-evidence")
+  void soDoesOneThatFirstReturnsToAReplicaWhichIsSplitOff() {
+    begin(3);
+    var gateway = List.of(world.addGateway(topic.home()));
+    var apart = home.subList(2, 3);
+    var snapshots = snapshots();
+    var lost = store();
+    Runnable reachMost = world.runFor(ofSeconds(5)).cut(gateway, home.subList(0, 2));
+    Runnable reachOne = world.cut(gateway, apart);
+    goBack(snapshots, Machine::restoreBlocks);
+    Runnable mend = world.runFor(ofSeconds(20)).isolate(apart);
+
+    world.runFor(ofSeconds(1));
+    reachOne.run();
+    world.runFor(ofSeconds(15));
+    apart.getFirst().kill().start();
+    List.of(mend, reachMost).forEach(Runnable::run);
+
+    assertEpochEnds(lost);
+  }
+
+  @Test
   @KnownBug("gateway-of-a-later-epoch-is-no-witness")
   void aGatewayEndsAnEpochThatSnapshotsBroughtBack() {
     begin(3);

@@ -122,9 +122,11 @@ class NonKeeperTest {
             return !world.group(first, lane).voters().contains(leaving.id);
           });
       world.runFor(ofSeconds(5));
-      leaving.kill();
-      world.runFor(ofSeconds(5));
     }
+
+    // No tunnel outlives the former voters.
+    home.forEach(Machine::kill);
+    first.start();
 
     assertIsBelievedThroughACut();
   }

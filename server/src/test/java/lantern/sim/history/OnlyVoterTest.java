@@ -1,5 +1,6 @@
 package lantern.sim.history;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -48,6 +49,23 @@ class OnlyVoterTest {
     assertNothingIsLost();
   }
 
+  /** The delays cover the recovery, during which the two are in different epochs for a moment. */
+  @Test
+  void soDoesACopyOfItsFolder() {
+    for (int delayMillis : List.of(0, 40, 150)) {
+      begin(Settings.of(2));
+      world.settle().runFor(ofSeconds(1)).judge.excuseLoss(voter.region);
+      world.wires.path(voter, newcomer).extraNanos = ofMillis(delayMillis).toNanos();
+      voter.restore(voter.kill().snapshot());
+
+      restartWithoutTheOldestSegment();
+
+      Auditor.readEverything(world.settle());
+      assertFalse(log().wasDropped);
+      assertEquals(1, log().firstPosition());
+    }
+  }
+
   @Test
   void withNobodyToFetchItFromItKeepsTheRestOfTheLane() {
     begin(Settings.of(2));
@@ -71,6 +89,7 @@ class OnlyVoterTest {
 
   /** Fills three segments, and then lists the newcomer without starting it. */
   private void begin(Settings settings) {
+    if (world != null) world.close();
     world = new World(settings.withRetention(ofMinutes(10), MAX_HOLD), 1);
     voter = world.in(0).getFirst();
     newcomer = world.in(0).getLast();

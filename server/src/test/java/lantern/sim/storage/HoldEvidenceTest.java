@@ -8,7 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
+import lantern.base.cluster.Layout;
+import lantern.base.cluster.Topology;
 import lantern.base.log.Room;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
@@ -44,7 +47,24 @@ class HoldEvidenceTest {
   @Test
   void theSmallerSideOfASplitEndsNoneThoughItAloneKeepsTheHome() {
     create(Settings.of(1, 5).inColumns());
-    var lane = world.settle().topology.lanes().getFirst();
+    world.settle();
+
+    assertASplitOfTheColumnsResetsNobody();
+  }
+
+  @Test
+  @KnownBug("shrunk-region-ends-the-hold")
+  void norIfTheHomesFileGivesThatRegionFewerColumnsThanItRunsIn() {
+    create(Settings.of(1, 5).inColumns());
+    var home = world.machines.getFirst();
+    home.ownFile = new Topology(world.topology.byRegion(), 1, Layout.DEFAULT);
+    world.settle();
+
+    assertASplitOfTheColumnsResetsNobody();
+  }
+
+  private void assertASplitOfTheColumnsResetsNobody() {
+    var lane = world.topology.lanes().getFirst();
     var keepers = world.in(1).stream().filter(it -> it.process.lane(lane).isKept()).toList();
     var others = world.in(1).stream().filter(it -> !keepers.contains(it)).toList();
     var viewer = world.view(world.topicsOf(lane), others.subList(0, 1));

@@ -100,7 +100,7 @@ public final class DamageRepair {
     return answer != null;
   }
 
-  public void receive(Link from, Fetched fetched) {
+  public void receive(Link from, Fetched fetched, long nowNanos) {
     if (!from.equals(link)) return;
     if (fetched.entries().isEmpty() || fetched.position() == wantedPosition) isAwaited = false;
     var damaged = log.damagedPosition();
@@ -114,7 +114,7 @@ public final class DamageRepair {
       hasAnswered = true;
       return;
     }
-    if (isOurs()) gap.noteLack(from.peer(), fetched.position());
+    if (isOurs()) gap.noteLack(from.peer(), fetched.position(), nowNanos);
     if (isOurs() && localLane.lane().doWithout(fetched.position())) localLane.timeline().clear();
     if (log.damagedPosition().equals(damaged)) from.close();
   }

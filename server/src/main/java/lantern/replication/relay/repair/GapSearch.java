@@ -2,8 +2,10 @@ package lantern.replication.relay.repair;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Lane;
@@ -18,10 +20,14 @@ final class GapSearch {
   private static final System.Logger LOG = System.getLogger(GapSearch.class.getName());
   private static final long WARN_NANOS = SECONDS.toNanos(10);
 
+  /** A neighbour cannot help while it is in another epoch, and soon follows into a new one. */
+  private static final long NEIGHBOUR_LACKS_NANOS = SECONDS.toNanos(3);
+
   private final RelayContext context;
   private final Lane lane;
   private final Set<ReplicaId> called = new HashSet<>();
   private final Set<ReplicaId> lacking = new HashSet<>();
+  private final Map<ReplicaId, Long> firstLackedAtNanos = new HashMap<>();
 
   /** The first entry that is missing, or 0. */
   private long position;
@@ -44,10 +50,13 @@ final class GapSearch {
   /**
    * @param trimmedThrough how far that replica has trimmed its log, or 0 if that is not the reason
    */
-  void noteLack(ReplicaId donor, long trimmedThrough) {
+  void noteLack(ReplicaId donor, long trimmedThrough, long nowNanos) {
     boolean isOfEarlierPosition = trimmedThrough > 0 && trimmedThrough < position;
     if (position == 0 || isOfEarlierPosition) return;
-    lacking.add(donor);
+    long lackedNanos = nowNanos - firstLackedAtNanos.computeIfAbsent(donor, _ -> nowNanos);
+    if (context.wan().isOfOtherRegion(donor) || lackedNanos > NEIGHBOUR_LACKS_NANOS) {
+      lacking.add(donor);
+    }
     if (trimmedThrough > 0) offeredFrom = Math.min(offeredFrom, trimmedThrough + 1);
   }
 
@@ -82,6 +91,7 @@ final class GapSearch {
     position = missing;
     called.clear();
     lacking.clear();
+    firstLackedAtNanos.clear();
     offeredFrom = Long.MAX_VALUE;
     sinceNanos = nowNanos;
     hasWarned = false;

@@ -103,6 +103,7 @@ class WanCodecTest {
         List.of(
             new Mandate(3, 3, Lineage.NONE),
             new Mandate(3, 2, Lineage.NONE),
+            new Mandate(6, 6, Lineage.NONE, 3),
             new Mandate(3, 1, lineage))) {
       byte[] newer = CODEC.write(advert(0, mandate));
       assertArrayEquals(older, Arrays.copyOf(newer, older.length));
