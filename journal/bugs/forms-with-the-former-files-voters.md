@@ -6,7 +6,7 @@
 
 **Cause.** An empty lane read the config file once, when the process started. The order was compared with the file in force, but the first entry was written from that first reading.
 
-**Fix.** An empty lane follows the file, and gives up an election that it began under another. An order lapses when the file lists other replicas than it names. Without that second rule the first would have let an order for three form a region of one.
+**Fix.** An empty lane follows the file, and gives up an election that it began under another. An order lapses when the file lists other replicas than it names. Without that second rule the first would have let an order for three form a region of one. A model that read the fix saw the same hole under `serve --form`, which now holds only while the file lists most of the replicas that it did at the start.
 
 The same mistake was in a lane that starts over beside one that works. It made a voter of every listed replica, including newcomers and removed voters. It now takes the voters of the working lane.
 

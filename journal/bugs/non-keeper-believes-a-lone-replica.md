@@ -16,4 +16,4 @@ The first version remembered the number in the mandate, which includes replicas 
 
 **Test.** `NonKeeperTest`, for both reasons to keep no lane, and `FormingCheckTest`.
 
-**Cost.** The count is only in memory. Suppose that half or more of a home's listed replicas neither vote nor run, as early in a move. Such a replica then refuses that home's publishes if it restarts, or if it was cut off while those voters were removed. That ends when they start, or leave the file. Earlier releases skip the new number.
+**Cost.** The count is only in memory. Suppose that half or more of a home's listed replicas neither vote nor run, as early in a move. Such a replica then refuses that home's publishes if it restarts, or if it was cut off while those voters were removed. That ends when they start, or leave the file. It is open, as `non-keeper-refuses-a-healthy-home`, and storing the count in the folder would mend the restart. Earlier releases skip the new number.

@@ -25,7 +25,10 @@ final class Formation {
 
   private final GroupContext host;
   private final List<Group> groups = new ArrayList<>();
-  private boolean needsNoOrder;
+
+  /** The replicas that the config file listed when the order was waived, or else none. */
+  private List<ReplicaId> waivedFor = List.of();
+
   private @Nullable Order order;
   private boolean isOrderCleared;
   private boolean hasAskedForOrder;
@@ -41,11 +44,16 @@ final class Formation {
 
   /** From now on the region forms whenever all its replicas are up and empty. */
   void waiveOrder() {
-    needsNoOrder = true;
+    waivedFor = listed();
   }
 
   boolean needsNoOrder() {
-    return needsNoOrder;
+    return !waivedFor.isEmpty();
+  }
+
+  /** A later file that lacks most of those replicas may only have been cut short. */
+  private boolean isWaived() {
+    return 2 * waivedFor.stream().filter(listed()::contains).count() > waivedFor.size();
   }
 
   /**
@@ -102,7 +110,7 @@ final class Formation {
   /** Whether a lane that is empty here may stand for election, and so write a first entry. */
   boolean mayStart(Group group) {
     if (working().isPresent()) return true;
-    return group.equals(first()) && (needsNoOrder || isOrderCleared) && !isAnyLogInReach();
+    return group.equals(first()) && (isWaived() || isOrderCleared) && !isAnyLogInReach();
   }
 
   /** The voters and the root that a new lane starts with. */
@@ -133,7 +141,7 @@ final class Formation {
 
   /** An order that was refused for want of {@code acceptsLoss} does not count. */
   private boolean isOrdered() {
-    return needsNoOrder || (order != null && (order.acceptsLoss || !isHeldElsewhere()));
+    return isWaived() || (order != null && (order.acceptsLoss || !isHeldElsewhere()));
   }
 
   private Optional<Group> working() {

@@ -59,6 +59,16 @@ class FirstVotersTest {
   }
 
   @Test
+  void norDoesAReplicaThatWasStartedToFormOneOfThree() {
+    world.orders.areWaived = true;
+    list(home, List.of(first));
+
+    list(List.of(first), List.of(first));
+
+    assertNothingIsAcknowledged();
+  }
+
+  @Test
   void aLaneThatStartsOverTakesTheVotersOfTheOthers() {
     list(List.of(first), List.of(first));
     world.orders.giveWithItsOwnFile(first);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.cluster.Residency;
 import lantern.edge.revocation.Revocation;
 import lantern.node.replica.Controls.Change;
@@ -105,6 +106,19 @@ class NonKeeperTest {
       files.give(machine, () -> files.listing(world.machines, ofMinutes(10)));
       assertIsBelievedThroughACut();
     }
+  }
+
+  @Test
+  @KnownBug("non-keeper-refuses-a-healthy-home")
+  void evenByAReplicaThatRestartsMeanwhile() {
+    create(Reason.OFF_THE_LIST);
+    listNewcomersThatDoNotStart();
+
+    var restarted = nonKeeper().kill();
+    restarted.ownFile = null;
+    restarted.start();
+
+    store();
   }
 
   @Test
