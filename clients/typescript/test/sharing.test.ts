@@ -1,4 +1,4 @@
-import { deepEqual, equal, notDeepEqual } from 'node:assert/strict';
+import { deepEqual, equal, notDeepEqual, ok } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import { reactive } from '@vue/reactivity';
 import { type LanternEvent, Publisher, type Subscription } from '../src/index.ts';
@@ -202,6 +202,7 @@ test('a cursor from the future hides no event that is published a second later',
   const { socket, seen } = await oneAhead(t, LIVE, 1);
   socket.say(...range(8).map((i) => event(3 + i)));
   notDeepEqual(seen, [11]);
+  ok(seen.length > 0 || socket.requests().length > 0, 'it is served, or asked about');
 });
 
 test("nor does it hide one from the topic's other readers", async (t) => {

@@ -181,7 +181,8 @@ final class Candidate implements Role {
     var before = last.position() > 0 ? group.configuration() : group.host.formation.seedOfNewLane();
     var configuration = recovered(before).branching(last, group.term(), epoch);
     boolean isWitnessed = last.position() > 0 && !epoch.equals(last.epoch()) && !areMostSuspect();
-    if (isWitnessed) configuration = configuration.afterRollback();
+    if (isWitnessed)
+      configuration = group.host.condemned.leaving(last.epoch(), configuration, nowNanos);
     Leader.recover(group, configuration, epoch, nowNanos);
   }
 

@@ -33,9 +33,7 @@ import lantern.replication.history.Lineage;
  *     them can miss that.
  * @param changes how often a voter has been added or removed.
  * @param sealKey only the first lane has one. It goes back with any snapshot, and stays the same.
- * @param rollbacks how many of the home's witnessed rollbacks this lane has left behind in an
- *     earlier epoch. The lanes share their disks, so one that counts fewer than another may have
- *     gone back too, and ends its epoch.
+ * @param condemned see {@link CondemnedEpochs}
  * @param outages the time that counts towards no absence
  */
 record Configuration(
@@ -46,7 +44,7 @@ record Configuration(
     long changes,
     LoggedLevel level,
     SealKey sealKey,
-    long rollbacks,
+    List<Epoch> condemned,
     Outages outages) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
@@ -73,7 +71,7 @@ record Configuration(
         0,
         LoggedLevel.OF_EMPTY_LOG,
         SealKey.NONE,
-        0,
+        List.of(),
         Outages.NONE);
   }
 
@@ -87,10 +85,10 @@ record Configuration(
     long changes = in.hasMore() ? in.count() : 0;
     var level = in.hasMore() ? LoggedLevel.read(in) : LoggedLevel.BASE;
     var sealKey = in.hasMore() ? SealKey.read(in) : SealKey.NONE;
-    long rollbacks = in.hasMore() ? in.count() : 0;
+    List<Epoch> condemned = in.hasMore() ? in.packed(() -> new Epoch(in.int64())) : List.of();
     var outages = in.hasMore() ? Outages.read(in) : Outages.NONE;
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
@@ -112,9 +110,11 @@ record Configuration(
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
     out.packed(removed, id -> out.text(id.name())).number(changes);
     level.write(out);
-    if (!outages.equals(Outages.NONE)) outages.write(sealKey.write(out).number(rollbacks));
-    else if (rollbacks > 0) sealKey.write(out).number(rollbacks);
-    else if (!sealKey.equals(SealKey.NONE)) sealKey.write(out);
+    boolean hasOutages = !outages.equals(Outages.NONE);
+    boolean goesOn = hasOutages || !condemned.isEmpty();
+    if (goesOn || !sealKey.equals(SealKey.NONE)) sealKey.write(out);
+    if (goesOn) out.packed(condemned, it -> out.int64(it.value()));
+    if (hasOutages) outages.write(out);
     return out.toBytes();
   }
 
@@ -169,7 +169,7 @@ record Configuration(
         has(id) ? changes : changes + 1,
         level,
         sealKey,
-        rollbacks,
+        condemned,
         outages);
   }
 
@@ -181,45 +181,32 @@ record Configuration(
     changed.remove(id);
     var former = Stream.concat(removed.stream().filter(isListed), Stream.of(id)).toList();
     return new Configuration(
-        changed, absences, lineage, former, changes + 1, level, sealKey, rollbacks, outages);
+        changed, absences, lineage, former, changes + 1, level, sealKey, condemned, outages);
   }
 
   Configuration with(List<Absence> absences) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
   }
 
   Configuration with(LoggedLevel level) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
   }
 
   Configuration with(SealKey sealKey) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
   }
 
   Configuration with(Outages outages) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, rollbacks, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
   }
 
-  Configuration withRollbacksAtLeast(long count) {
+  Configuration condemning(List<Epoch> epochs) {
     return new Configuration(
-        voters,
-        absences,
-        lineage,
-        removed,
-        changes,
-        level,
-        sealKey,
-        Math.max(rollbacks, count),
-        outages);
-  }
-
-  /** For the first entry of an epoch that a witness has caused. */
-  Configuration afterRollback() {
-    return withRollbacksAtLeast(rollbacks + 1);
+        voters, absences, lineage, removed, changes, level, sealKey, epochs, outages);
   }
 
   /** For the first entry of a recovery or of a new epoch, which follows {@code last}. */
@@ -232,7 +219,7 @@ record Configuration(
         changes,
         level,
         sealKey,
-        rollbacks,
+        condemned,
         outages);
   }
 }

@@ -81,6 +81,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     groups.forEach(host.formation::add);
+    groups.forEach(host.condemned::watch);
     topology.follow(this::relist, nowNanos);
     this.mandates = new Electorates(topology, groups, witnesses.lanes());
     this.notary = new Notary(home, groups, seals);
@@ -123,7 +124,6 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       host.health.setLanesLed(
           (int) groups.stream().filter(it -> it.asLeader().isPresent()).count());
       host.lanesSent = (int) groups.stream().filter(it -> it.sendsEntries(nowNanos)).count();
-      host.rollbacks = committedRollbacks(nowNanos);
       if (nowNanos >= vouchedUntilNanos) host.gone = List.of();
       if (groups.stream().anyMatch(group -> group.mayNeedRecovery(nowNanos))) {
         host.witnesses.ask(nowNanos);
@@ -138,15 +138,6 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       notary.tick(nowNanos);
     }
     for (var group : groups) group.advance(nowNanos);
-  }
-
-  /** A copy with no leader may be of another history, such as a drill's. */
-  private long committedRollbacks(long nowNanos) {
-    return groups.stream()
-        .filter(it -> it.isConfigurationCommitted() && it.role().leader(nowNanos) != null)
-        .mapToLong(it -> it.configuration().rollbacks())
-        .max()
-        .orElse(0);
   }
 
   @Override

@@ -26,6 +26,7 @@ final class GroupContext {
   final Supplier<Room> room;
   final RandomGenerator random;
   final Formation formation = new Formation(this);
+  final CondemnedEpochs condemned = new CondemnedEpochs();
 
   /** Only to raise the term of a recovery, and to date an epoch. It may be wrong by any amount. */
   final LongSupplier wallMillis;
@@ -37,9 +38,6 @@ final class GroupContext {
 
   /** How many lanes it leads or passes on. Leaders choose the forwarders that have fewest. */
   int lanesSent;
-
-  /** The most rollbacks that any lane with a leader has committed. See {@link Configuration}. */
-  long rollbacks;
 
   /** The replicas that an operator has declared gone for good. */
   List<ReplicaId> gone = List.of();

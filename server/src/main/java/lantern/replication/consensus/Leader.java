@@ -146,14 +146,14 @@ final class Leader implements Role, Appender {
     commit(nowNanos);
     if (nowNanos >= reviewAtNanos) review(nowNanos);
     if (!group.role().equals(this) || !mayWrite()) return;
-    if (disputes.isUpheld() || group.configuration().rollbacks() < host.rollbacks) {
+    if (disputes.isUpheld() || isCondemned(nowNanos)) {
       LOG.log(
           System.Logger.Level.WARNING,
           "the home of lane {0} lost history that others hold; it starts a new epoch",
           group.lane.id());
       var epoch = host.drawEpoch();
-      var next = group.configuration().afterRollback().branching(written, group.term(), epoch);
-      reconfigure(next, epoch, nowNanos);
+      var next = host.condemned.leaving(written.epoch(), group.configuration(), nowNanos);
+      reconfigure(next.branching(written, group.term(), epoch), epoch, nowNanos);
     } else {
       reviewedConfiguration(nowNanos)
           .or(this::withSealKey)
@@ -178,6 +178,10 @@ final class Leader implements Role, Appender {
       streams.computeIfAbsent(id, _ -> new FollowerStream(group, id, nowNanos));
     }
     fanout = new Fanout(group, streams.values());
+  }
+
+  private boolean isCondemned(long nowNanos) {
+    return isConfigurationDue && host.condemned.has(written.epoch(), nowNanos);
   }
 
   /** It looks at every voter and region, so only once for each review. */
@@ -340,7 +344,6 @@ final class Leader implements Role, Appender {
   private void reconfigure(Configuration configuration, Epoch epoch, long nowNanos) {
     var next =
         configuration.with(configuration.level().updated(host.levels)).with(outagesAt(nowNanos));
-    if (!epoch.equals(written.epoch())) next = next.withRollbacksAtLeast(host.rollbacks);
     append(Entry.Kind.CONFIGURATION, epoch, 0, next.encode(), nowNanos);
   }
 

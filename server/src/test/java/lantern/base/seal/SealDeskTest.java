@@ -130,6 +130,7 @@ class SealDeskTest {
     home.exchange(at(1, 5), "ann");
 
     assertEquals(List.of(at(1, 100), at(1, 5)), home.ask(0).seals().subList(0, 2));
+    assertEquals(128 + 1, IntStream.range(0, 100).map(_ -> askAndClear().size()).sum());
   }
 
   @Test

@@ -71,6 +71,16 @@ class RollbackGuardTest {
   }
 
   @Test
+  void suchADiskIsNeverTakenForProven() throws IOException {
+    goBack();
+    Files.write(rollbackGuard, rollbackGuardAtSnapshot);
+
+    var found = hardStateAfterAReboot();
+
+    assertEquals(found.isSuspect() ? JOINED.suspect() : JOINED.unproven(), found);
+  }
+
+  @Test
   void onlyTheRollbackGuardShowsThat() throws IOException {
     goBack();
     Files.delete(rollbackGuard);

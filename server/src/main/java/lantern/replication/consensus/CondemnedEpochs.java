@@ -1,0 +1,38 @@
+package lantern.replication.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import lantern.base.topic.Epoch;
+
+/**
+ * A home's lanes share their disks, so a rollback that a witness shows in one may have hit them
+ * all. That lane names every lane's epoch in its configuration, and each ends the one that it is
+ * in.
+ */
+final class CondemnedEpochs {
+  private final List<Group> groups = new ArrayList<>();
+
+  void watch(Group group) {
+    groups.add(group);
+  }
+
+  /** A copy with no leader may be of another history, such as a drill's, so it is not believed. */
+  boolean has(Epoch epoch, long nowNanos) {
+    for (var group : groups) {
+      if (group.configuration().condemned().contains(epoch)
+          && group.isConfigurationCommitted()
+          && group.role().leader(nowNanos) != null) return true;
+    }
+    return false;
+  }
+
+  /**
+   * The configuration with which a lane leaves an epoch that has gone back. If another lane has
+   * condemned that epoch, some lanes are in their new ones already, and nothing more is named.
+   */
+  Configuration leaving(Epoch epoch, Configuration configuration, long nowNanos) {
+    if (has(epoch, nowNanos)) return configuration;
+    return configuration.condemning(
+        groups.stream().map(it -> it.lane.committed().epoch()).toList());
+  }
+}
