@@ -12,6 +12,6 @@
 
 **Test.** `OutnumberedTest`. Two scenarios and the random seeds expected a block snapshot of another history to erase itself. They now require that it names itself a stray, and then empty it as the message advises.
 
-**Cost.** A replica that returns on an unmarked block snapshot of a lost history now waits for an operator, and holds up a recovery until then. So does one that returns after `lantern vouch --accept-loss` with events that the others gave up. The guides already said so.
+**Cost.** A replica that returns on an unmarked block snapshot of a lost history now waits for an operator, and holds up a recovery until then. So does one that returns after `lantern vouch --accept-loss` with events that the others gave up. The wait of a recovery is an open bug, `stray-holds-up-a-recovery`, with a marked test in `RestoreTest`.
 
 **What remains.** The two replicas on the drill's folders are a majority, so they take publishes until the operator stops them. Stopping them on one replica's word would let any one stray stop a region.

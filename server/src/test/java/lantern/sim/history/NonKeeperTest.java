@@ -110,13 +110,13 @@ class NonKeeperTest {
 
   @Test
   @KnownBug("non-keeper-refuses-a-healthy-home")
-  void evenByAReplicaThatRestartsMeanwhile() {
+  void evenByARegionThatRestartsMeanwhile() {
     create(Reason.OFF_THE_LIST);
     listNewcomersThatDoNotStart();
 
-    var restarted = nonKeeper().kill();
-    restarted.ownFile = null;
-    restarted.start();
+    // One alone would publish through its neighbour.
+    world.in(1).forEach(it -> it.kill().ownFile = null);
+    world.in(1).forEach(Machine::start);
 
     store();
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
@@ -332,5 +333,20 @@ class RestoreTest {
     var next = firstAcknowledged();
     assertEquals(acknowledged.epoch(), next.epoch());
     assertTrue(next.seq() > acknowledged.seq());
+  }
+
+  @Test
+  @KnownBug("stray-holds-up-a-recovery")
+  void twoSoundReplicasRecoverBesideABlockSnapshotOfALostHistory() {
+    begin(3);
+    var beforeTheLoss = home.getLast().snapshot();
+    world.judge.historyIsLost = true;
+    home.forEach(Machine::wipe);
+    var acknowledged = firstAcknowledged();
+    world.settle().machines.forEach(Machine::cutPower);
+
+    home.getLast().restoreBlocks(beforeTheLoss);
+
+    assertEquals(acknowledged.epoch(), firstAcknowledged().epoch());
   }
 }
