@@ -35,7 +35,7 @@ class CloseNotifyTest {
     Port.await(() -> !answers.isEmpty());
 
     caller.finishSending();
-    letThePortRead();
+    letRead(port);
 
     for (int seq = 1; seq <= publishes; seq++) {
       answers.take().run();
@@ -66,7 +66,7 @@ class CloseNotifyTest {
       var caller = port.connect().post(EVENT);
       caller.finishSending();
       Runnable answer = answers.take();
-      letThePortRead();
+      letRead(port);
       answer.run();
 
       caller.expect(200, "'seq':" + seq + ",");
@@ -80,7 +80,7 @@ class CloseNotifyTest {
     var caller = port.connect().post(EVENT);
     caller.request("GET /v1/history?topic=lisbon/board&cursor=0").finishSending();
     Runnable answer = answers.take();
-    letThePortRead();
+    letRead(port);
     answer.run();
 
     caller.expect(200, "'seq':3");
@@ -92,7 +92,7 @@ class CloseNotifyTest {
     var caller = port.connect().post(EVENT);
     Runnable first = answers.take();
     caller.post(EVENT);
-    letThePortRead();
+    letRead(port);
 
     first.run();
     answers.take().run();
@@ -101,7 +101,7 @@ class CloseNotifyTest {
   }
 
   /** By the time that its threads have served others, they have read what was sent before. */
-  private void letThePortRead() throws IOException {
+  static void letRead(Port port) throws IOException {
     for (int i = 0; i < 2 * Port.ROOMY.shards(); i++) {
       try (var other = port.connect()) {
         other.post("{}").expect(400, "");

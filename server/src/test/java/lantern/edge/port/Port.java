@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import lantern.base.access.Access;
 import lantern.base.access.Grant;
@@ -140,10 +141,16 @@ public final class Port implements AutoCloseable {
 
   /** Over TLS. When it finishes sending, it says so with a {@code close_notify} and no FIN. */
   Caller connectWithNoFin() throws IOException {
+    return connectOver(new Socket(), "TLSv1.3");
+  }
+
+  /** The same, over a socket that the test can shut by itself. */
+  Caller connectOver(Socket plain, String protocol) throws IOException {
     var address = gateway.address();
-    var plain = new Socket(address.getAddress(), address.getPort());
+    plain.connect(address);
     var tls =
         ((SSLSocketFactory) sockets).createSocket(plain, "127.0.0.1", address.getPort(), false);
+    ((SSLSocket) tls).setEnabledProtocols(new String[] {protocol});
     callers.add(new Caller(plain, address));
     return new Caller(tls, address);
   }

@@ -41,11 +41,11 @@ class SpreadingTest {
   void fewAreMovedForABalancerThatSeldomFindsTheEmptyReplica() {
     long[] viewers = new long[40];
     Arrays.fill(viewers, 1, 40, 10_250);
-    long moved = play(viewers, 600, _ -> emptierOfTwo(viewers));
+    long moved = play(viewers, 600, _ -> emptierOfTwo(viewers, random));
     assertTrue(moved < 2500, moved + " moved");
   }
 
-  private int emptierOfTwo(long[] viewers) {
+  static int emptierOfTwo(long[] viewers, SplittableRandom random) {
     int one = random.nextInt(viewers.length);
     int other = random.nextInt(viewers.length);
     return viewers[one] < viewers[other] ? one : other;
@@ -69,7 +69,7 @@ class SpreadingTest {
   }
 
   /** Returns how many were moved, from the end of some trouble. */
-  private static long play(long[] viewers, int seconds, IntUnaryOperator balancer) {
+  static long play(long[] viewers, int seconds, IntUnaryOperator balancer) {
     var replicas = Stream.generate(Spreading::new).limit(viewers.length).toList();
     var mean = OptionalLong.of(Arrays.stream(viewers).sum() / viewers.length);
     long moved = 0;

@@ -19,13 +19,12 @@ import org.junit.jupiter.api.Test;
 /** A new replica starts before the others of its region have the config file that lists it. */
 class NewcomerPullTest {
   @AutoClose private final World world = new World(Settings.of(1, 4).withLanes(2), 1);
-  private final ConfigFiles files = new ConfigFiles(world);
   private final Machine newcomer = world.machines.getLast();
   private final List<Machine> neighbours = world.in(1).subList(0, 3);
 
   @Test
   void itLeavesTheLanesToThem() {
-    start();
+    start(world);
     for (int step = 0; step < 100; step++) {
       world.runFor(ofMillis(100));
       for (var lane : world.topology.lanes())
@@ -36,18 +35,20 @@ class NewcomerPullTest {
 
   @Test
   void butNotForEverSinceTheyMayBeDead() {
-    start();
+    start(world);
     neighbours.forEach(Machine::kill);
     world.runUntil("it pulls", () -> newcomer.process.report().relay().feeds().size() == 2);
   }
 
-  private void start() {
+  /** The last of five machines is the newcomer. */
+  static void start(World world) {
+    var files = new ConfigFiles(world);
     var first = world.machines.subList(0, 4);
     first.forEach(it -> files.start(it, files.listing(first, ofMinutes(10))));
     world.runUntil("all are ready", () -> first.stream().allMatch(world::isWell));
     var whole = files.listing(world.machines, ofMinutes(10));
     files.give(first.getFirst(), () -> whole);
     world.runFor(ofSeconds(5));
-    files.start(newcomer, whole);
+    files.start(world.machines.getLast(), whole);
   }
 }

@@ -1,0 +1,36 @@
+package lantern.edge.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.stream.IntStream;
+import lantern.KnownBug;
+import org.junit.jupiter.api.Test;
+
+class ManyBroadcastsTest {
+  private static final int BYTES = 256 << 10;
+
+  private final Scene scene = new Scene(8 << 20);
+
+  @Test
+  @KnownBug("large-events-on-many-topics")
+  void aFullNetworkIsGivenNoMoreOfTenTopicsThanOfOne() {
+    var topics = IntStream.range(0, 10).mapToObj(i -> Scene.topic("big/" + i)).toList();
+    var crowd =
+        IntStream.range(0, 1000).mapToObj(i -> scene.following(topics.get(i % 10))).toList();
+    for (var reader : crowd) {
+      reader.stallsOnEvents = true;
+      reader.isLosingPackets = true;
+    }
+
+    topics.forEach(topic -> scene.topics.publish(topic, new byte[BYTES]));
+    scene.settle();
+    scene.pass(2000);
+
+    long copies =
+        crowd.stream()
+            .flatMap(it -> it.frames.stream())
+            .filter(Frame.Published.class::isInstance)
+            .count();
+    assertTrue(copies > 0 && copies * BYTES <= Broadcasts.HARMLESS_BYTES, copies + " copies began");
+  }
+}

@@ -1,0 +1,48 @@
+package lantern.edge.port;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import lantern.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/** Under TLS, only Chromium's WebSockets can be told from publishers' sockets. */
+class UntoldSocketsTest {
+  /** Those that were started, or sent to try another replica. */
+  private final List<String> served = new ArrayList<>();
+
+  private final Lobby<String> lobby = new Lobby<>(2, served::add, served::add, 0);
+
+  @Test
+  @KnownBug("publisher-waits-inside-a-storm")
+  void aPublisherThatDialsInTheMidstOfAStormStartsWithinASecond() {
+    arrive("viewer", 5000);
+    arrive("publisher", 1);
+    arrive("viewer", 5000);
+
+    work(1000, false);
+
+    assertTrue(served.contains("publisher"), "it still waits, after " + served.size() + " viewers");
+  }
+
+  @Test
+  @KnownBug("pages-time-out-on-a-starved-replica")
+  void aStarvedThreadStartsOrSendsAwayEveryViewerBeforeItsPageGivesUp() {
+    arrive("viewer", 1000);
+
+    work(10_000, true);
+
+    assertEquals(1000, served.size());
+  }
+
+  private void arrive(String kind, int count) {
+    for (int i = 0; i < count; i++) lobby.add(kind, false, 0);
+  }
+
+  private void work(int millis, boolean isBehind) {
+    for (int at = 1; at <= millis; at++) lobby.work(isBehind, MILLISECONDS.toNanos(at));
+  }
+}
