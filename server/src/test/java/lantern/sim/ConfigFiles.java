@@ -38,6 +38,7 @@ public final class ConfigFiles {
   private final World world;
   private final Map<Host, Supplier<Config>> files = new HashMap<>();
   private final Map<Host, LiveConfig> lives = new HashMap<>();
+  private final Map<Region, Config> firstFiles = new HashMap<>();
   private final Set<Host> silenced = new HashSet<>();
   private final Set<Config> ordered = new HashSet<>();
 
@@ -104,12 +105,17 @@ public final class ConfigFiles {
   public void start(Host host, Config file, ConfigRecord former) {
     var self = Optional.of(host.id).filter(_ -> host instanceof Machine);
     var live = new LiveConfig(former, file, host.region, self, answersAtStart(host, file));
+    if (self.isPresent()) firstFiles.putIfAbsent(host.region, file);
     requireAnOrder(former, live.get());
     lives.put(host, live);
     give(host, () -> file);
     if (host instanceof Machine machine) {
       machine.ownFile = live.get().topology();
-      if (machine.start().isUp()) putInForce(machine.process, live.inForce().record());
+      if (machine.start().isUp()) {
+        if (machine.process.disk.wasCopy()) live.distrustRecord();
+        machine.process.disk.keepUnlistedWhile(live::isLost);
+        putInForce(machine.process, live.inForce().record());
+      }
     } else if (host instanceof GatewayHost gateway) {
       gateway.ownFile = live.get().topology();
       gateway.start();
@@ -219,7 +225,10 @@ public final class ConfigFiles {
       for (var region : after.regionsKeeping(home)) {
         Judge.require(
             before.residency().allows(region, home)
-                || wasOrdered(it -> it.residency().allows(region, home)),
+                || wasOrdered(it -> it.residency().allows(region, home))
+                || (ordered.isEmpty()
+                    && firstFiles.get(home) instanceof Config first
+                    && first.residency().allows(region, home)),
             "no list widens before an order");
       }
     }

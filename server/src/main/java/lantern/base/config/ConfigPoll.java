@@ -78,7 +78,7 @@ final class ConfigPoll {
     }
     var answers = new ArrayList<PeerConfig>();
     while (replies.poll() instanceof Reply(var answer, var askedAt)) {
-      answered.put(answer.id(), askedAt);
+      if (toTellAll.isEmpty() || !answer.awaitsItsHome()) answered.put(answer.id(), askedAt);
       answers.add(answer);
     }
     return answers;

@@ -155,6 +155,21 @@ public final class LiveConfig implements Supplier<Config> {
     noteTaken();
   }
 
+  /**
+   * For a folder that is a copy, before its replica answers anyone. It may come from a drill, whose
+   * orders are not this cluster's.
+   */
+  public void distrustRecord() {
+    if (decided.basis() != Basis.KNOWN) return;
+    decided = ConfigRecord.assumed(decided.config());
+    inForce = new InForce(decided, inForce.file, inForce.refusal, false);
+  }
+
+  /** Whether it cannot tell what was in force. Safe on any thread. */
+  public boolean isLost() {
+    return inForce.record.basis() == Basis.LOST;
+  }
+
   /** How a pending deletion starts, if it narrows that home's residency. */
   public static String narrowing(Region home) {
     return "the residency of " + home + " narrows: ";
@@ -312,6 +327,8 @@ public final class LiveConfig implements Supplier<Config> {
         boolean isNews = !file.equals(inForce.file) || !record.config().equals(get());
         inForce = new InForce(record, file, inForce.refusal, isOrderUnstored());
         if (isNews) {
+          // The file may admit what an order that others have had does.
+          if (new ConfigChange(get(), file).widens()) poll.askAllAgain();
           LOG.log(System.Logger.Level.INFO, "took up the config file {0}", file.id());
           noteTaken();
         }

@@ -19,21 +19,34 @@ public record OrderStamps(Map<String, Long> bySetting, int narrowings) {
 
   static final String RETENTION = "retention";
   static final String MAX_HOLD = "max_hold";
+  private static final String HOME = "home:";
 
   /** Removed homes keep their stamps. Past this many, the oldest are forgotten. */
   private static final int MAX_STAMPS = 256;
 
   /** Stands for a home's list, and for its removal. */
   static String settingOf(Region home) {
-    return "home:" + home;
+    return HOME + home;
   }
 
   long of(String setting) {
     return bySetting.getOrDefault(setting, 0L);
   }
 
-  boolean coversStampsOf(OrderStamps other) {
-    return other.bySetting.keySet().stream().allMatch(it -> other.of(it) <= of(it));
+  boolean coversHomesOf(OrderStamps other) {
+    return other.bySetting.keySet().stream()
+        .allMatch(it -> !it.startsWith(HOME) || other.of(it) <= of(it));
+  }
+
+  /** Whether these count a narrowing that the others lack, and that no stamp accounts for. */
+  boolean hasUnstampedBeyond(OrderStamps others) {
+    return narrowings > others.narrowings && others.coversHomesOf(this);
+  }
+
+  OrderStamps without(Collection<String> settings) {
+    var left = new HashMap<>(bySetting);
+    left.keySet().removeAll(settings);
+    return new OrderStamps(left, narrowings);
   }
 
   OrderStamps afterOrder(Collection<String> changed, long atMillis, boolean narrows) {

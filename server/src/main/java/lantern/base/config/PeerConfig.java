@@ -18,6 +18,18 @@ public record PeerConfig(
     Config file,
     Set<Region> unproven,
     Set<Region> disputed) {
+  /**
+   * Whether its record is known, and its own home has taken it in since it started. A folder from a
+   * drill holds that drill's orders.
+   */
+  boolean isCredible() {
+    return record.basis() == ConfigRecord.Basis.KNOWN && !unproven.contains(region);
+  }
+
+  boolean awaitsItsHome() {
+    return record.basis() == ConfigRecord.Basis.KNOWN && !isCredible();
+  }
+
   Config config() {
     return record.config();
   }

@@ -23,28 +23,59 @@ record PeerRecords(Region own, List<PeerConfig> peers) {
    * @param file a region that it still lists stays, since it may have been added again
    */
   ConfigRecord taught(ConfigRecord mine, Config file) {
-    var knowing = those(peers, it -> it.record().basis() == Basis.KNOWN);
+    var knowing = credible();
     if (peers.isEmpty() || (mine.basis() == Basis.LOST && knowing.isEmpty())) return mine;
     var guides = those(knowing, it -> isGuide(it, mine));
     var listed = withoutRemoved(withRegionsOf(guides, mine.config()), file, mine, knowing);
+    var regions = listed.topology().regions();
+    var lessons = new HashMap<Region, ListLesson>();
+    Function<Region, ListLesson> lesson =
+        home ->
+            lessons.computeIfAbsent(home, _ -> new ListLesson(home, mine.with(listed), file, this));
+    var residency =
+        Residency.of(
+            regions,
+            (region, home) -> lesson.apply(home).allows(region),
+            home -> lesson.apply(home).hasList(),
+            region ->
+                Stream.concat(Stream.of(listed), knowing.stream().map(PeerConfig::config))
+                    .anyMatch(it -> it.residency().writeOnly().contains(region)));
+    var waiting = regions.stream().filter(it -> lesson.apply(it).waitsForTheFile(regions));
+    var learnt =
+        knowing.stream()
+            .map(PeerConfig::orders)
+            .reduce(OrderStamps.NONE, OrderStamps::orLater)
+            .without(waiting.map(OrderStamps::settingOf).toList());
     var config =
         listed.with(
             time(mine, OrderStamps.RETENTION, Config::retention),
             time(mine, OrderStamps.MAX_HOLD, Config::maxHold),
             listed.lanes(),
             listed.replicas(),
-            residency(mine.with(listed), knowing));
+            residency);
     return new ConfigRecord(
-        config,
-        knowing.stream().map(PeerConfig::orders).reduce(mine.orders(), OrderStamps::orLater),
-        guides.isEmpty() ? mine.basis() : Basis.KNOWN);
+        config, mine.orders().orLater(learnt), guides.isEmpty() ? mine.basis() : Basis.KNOWN);
+  }
+
+  List<PeerConfig> credible() {
+    return those(peers, PeerConfig::isCredible);
+  }
+
+  /** Those that still wait for their homes, and whose lists are those of their file or this one. */
+  List<PeerConfig> standingBy(Config file) {
+    return those(
+        peers,
+        it ->
+            it.awaitsItsHome()
+                && List.of(it.file().residency(), file.residency())
+                    .contains(it.config().residency()));
   }
 
   /**
    * Whether that replica's record may stand in for one that is not known. On an empty folder only a
    * neighbour's may, since other regions may have taken a mere draft of a new region's settings.
    */
-  private boolean isGuide(PeerConfig peer, ConfigRecord mine) {
+  boolean isGuide(PeerConfig peer, ConfigRecord mine) {
     return switch (mine.basis()) {
       case LOST -> true;
       case ASSUMED -> peer.region().equals(own);
@@ -56,13 +87,14 @@ record PeerRecords(Region own, List<PeerConfig> peers) {
   private Duration time(ConfigRecord mine, String setting, Function<Config, Duration> time) {
     long stamp = mine.orders().of(setting);
     boolean isKnown = mine.basis() == Basis.KNOWN;
+    long newest =
+        credible().stream().mapToLong(it -> it.orders().of(setting)).reduce(stamp, Math::max);
     var theirs =
         peers.stream()
-            .filter(it -> !isKnown || it.region().equals(own) || it.orders().of(setting) > stamp)
+            .filter(it -> !isKnown || it.region().equals(own) || newest > stamp)
             .map(PeerConfig::record);
-    var records =
-        Stream.concat(Stream.of(mine), theirs).filter(it -> it.basis() != Basis.LOST).toList();
-    return highest(records, it -> it.orders().of(setting)).stream()
+    return Stream.concat(Stream.of(mine), theirs)
+        .filter(it -> it.basis() != Basis.LOST && it.orders().of(setting) >= newest)
         .map(it -> time.apply(it.config()))
         .max(Comparator.naturalOrder())
         .orElseThrow();
@@ -95,71 +127,20 @@ record PeerRecords(Region own, List<PeerConfig> peers) {
         config.retention(), config.maxHold(), config.lanes(), left, config.residency());
   }
 
-  private Residency residency(ConfigRecord mine, List<PeerConfig> knowing) {
-    var before = mine.config().residency();
-    var regions = mine.config().topology().regions();
-    var sources = new HashMap<Region, List<Residency>>();
-    regions.forEach(home -> sources.put(home, sourcesOfList(home, mine, knowing)));
-    var all = sources.values().stream().flatMap(List::stream).distinct().toList();
-    if (all.equals(List.of(before))) return before.among(regions);
-    Function<Region, Stream<Residency>> of = home -> sources.getOrDefault(home, all).stream();
-    return Residency.of(
-        regions,
-        (region, home) -> of.apply(home).allMatch(it -> it.allows(region, home)),
-        home -> of.apply(home).anyMatch(it -> it.hasList(home)),
-        region -> all.stream().anyMatch(it -> it.writeOnly().contains(region)));
-  }
-
-  /** A region may get that home's events if all of these allow it. There is at least one. */
-  private List<Residency> sourcesOfList(Region home, ConfigRecord mine, List<PeerConfig> knowing) {
-    String setting = OrderStamps.settingOf(home);
-    var listing = those(knowing, it -> !it.config().in(home).isEmpty());
-    var current = those(listing, it -> it.orders().of(setting) == mine.orders().of(setting));
-    var teachers = orderedSince(mine, home, listing);
-    boolean replacesMine = !teachers.isEmpty();
-    if (teachers.isEmpty() && mine.basis() != Basis.KNOWN) {
-      teachers = nearest(current, home);
-      replacesMine =
-          teachers.stream().anyMatch(it -> isGuide(it, mine) && !it.config().in(own).isEmpty());
-    }
-    var sources = teachers.stream().map(PeerConfig::record).toList();
-    if (!replacesMine) sources = Stream.concat(sources.stream(), Stream.of(mine)).toList();
-    var others = Stream.concat(listing.stream().map(PeerConfig::record), Stream.of(mine)).toList();
-    return Stream.concat(sources.stream(), unstampedNarrowings(sources, others).stream())
-        .map(it -> it.config().residency())
-        .toList();
-  }
-
-  /** The records that have had an order of 0.6.0, which stamps none, that the sources lack. */
-  private static List<ConfigRecord> unstampedNarrowings(
-      List<ConfigRecord> sources, List<ConfigRecord> others) {
-    int known = sources.stream().mapToInt(it -> it.orders().narrowings()).max().orElseThrow();
-    var stamps = sources.stream().map(ConfigRecord::orders).reduce(OrderStamps::orLater).get();
-    return those(
-        highest(others, it -> it.orders().narrowings()),
-        it -> it.orders().narrowings() > known && stamps.coversStampsOf(it.orders()));
-  }
-
   /** Those that have had the latest order about a home, if this replica has not. */
-  private static List<PeerConfig> orderedSince(
-      ConfigRecord mine, Region home, List<PeerConfig> among) {
+  static List<PeerConfig> orderedSince(ConfigRecord mine, Region home, List<PeerConfig> among) {
     String setting = OrderStamps.settingOf(home);
     return those(
         highest(among, it -> it.orders().of(setting)),
         it -> it.orders().of(setting) > mine.orders().of(setting));
   }
 
-  /** Those of this region if there are any, else those of the home, else all. */
-  private List<PeerConfig> nearest(List<PeerConfig> among, Region home) {
-    return highest(among, it -> List.of(home, own).lastIndexOf(it.region()));
-  }
-
-  private static <T> List<T> highest(List<T> among, ToLongFunction<T> rank) {
+  static <T> List<T> highest(List<T> among, ToLongFunction<T> rank) {
     long most = among.stream().mapToLong(rank).max().orElse(0);
     return those(among, it -> rank.applyAsLong(it) == most);
   }
 
-  private static <T> List<T> those(List<T> among, Predicate<T> isChosen) {
+  static <T> List<T> those(List<T> among, Predicate<T> isChosen) {
     return among.stream().filter(isChosen).toList();
   }
 }

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
@@ -72,6 +73,7 @@ public final class Disk implements AutoCloseable {
   private final Closeable files;
   private final Origin origin;
   private final boolean wasCopy;
+  private volatile BooleanSupplier keepsUnlisted = () -> false;
   private final Column column;
   private final FloorFile floor;
   private final OtherCopies otherCopies;
@@ -186,6 +188,16 @@ public final class Disk implements AutoCloseable {
     return host.folder.folder(name);
   }
 
+  /** While this holds, no home's logs are deleted merely because that home is not listed. */
+  public void keepUnlistedWhile(BooleanSupplier isInDoubt) {
+    keepsUnlisted = isInDoubt;
+  }
+
+  /** Whether the folder was found to be a copy, as of a backup, when it was opened. */
+  public boolean wasCopy() {
+    return wasCopy;
+  }
+
   /** Which lanes of the other homes this folder is to keep. */
   public Column column() {
     return column;
@@ -246,7 +258,8 @@ public final class Disk implements AutoCloseable {
   }
 
   private Worker.Next erase() {
-    if (host.workers.nanoTime() - openedNanos >= KEEP_UNLISTED.toNanos()) store.retireUnlisted();
+    if (host.workers.nanoTime() - openedNanos >= KEEP_UNLISTED.toNanos()
+        && !keepsUnlisted.getAsBoolean()) store.retireUnlisted();
     boolean hasFloor =
         !floor.isDue() || host.health.attempt("store the feature level", floor::store);
     if (!store.erase() || !renewOrigin() || !hasFloor) return AFTER_A_PAUSE;

@@ -6,17 +6,20 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import lantern.base.admission.Outcome;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
+import lantern.base.config.OrderStamps;
 import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
 import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.World;
+import lantern.storage.disk.Disk;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -135,6 +138,28 @@ class PendingRetentionTest {
 
     files.start(restored.kill(), homeAlone, record);
     assertEquals(homeAlone, files.inForce(restored).config());
+  }
+
+  @Test
+  void aCopiedFolderThatHadTheOrderInADrillGivesItToNobody() {
+    startWithTheTypoPending(3);
+    var stray = world.machines.getLast();
+    var drilled =
+        new ConfigRecord(
+            typo, new OrderStamps(Map.of("retention", 9L), 0), ConfigRecord.Basis.KNOWN);
+    files.start(stray.restore(stray.snapshot()), typo, drilled);
+    assertEquals(List.of(), expiredAfterAWhile());
+    assertEquals(files.record(first), files.record(stray));
+  }
+
+  @Test
+  void aLostRecordDeletesNoRegionThatTheFileLacks() {
+    startWithTheTypoPending(1, 1);
+    var other = world.machines.getLast().kill().region;
+    var alone = files.listing(List.of(first), ofMinutes(10));
+    files.start(first.kill(), alone, ConfigRecord.lost(alone, first.region, Set.of(other)));
+    world.runFor(Disk.KEEP_UNLISTED.plusSeconds(10));
+    assertTrue(first.disk.volume.paths().stream().anyMatch(it -> it.startsWith("lanes/" + other)));
   }
 
   private void plan(Integer... sizes) {

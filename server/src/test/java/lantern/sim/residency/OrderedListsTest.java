@@ -166,8 +166,29 @@ class OrderedListsTest {
     home.forEach(Machine::kill);
     abroad.kill();
     files.start(listed, wide);
-    files.start(abroad, narrow);
+    world.runFor(ofSeconds(8));
+    files.start(abroad, wide);
     assertEquals(narrow, files.inForce(abroad).config());
+  }
+
+  @Test
+  void aRebuiltRegionKeepsNoListThatWasOnlyPending() {
+    start(world.machines, wide);
+    give(world.machines, narrow);
+    files.startWithNoRecord(abroad.kill(), narrow);
+    world.runFor(ofSeconds(10));
+    give(world.machines, wide);
+    world.runUntil("it follows the home", () -> files.inForce(abroad).config().equals(wide));
+  }
+
+  @Test
+  void anOrderToWidenWaitsForEachReplicasOwnFile() {
+    start(world.machines, narrow);
+    give(List.of(abroad), wide);
+    order(wide, List.of(abroad));
+    assertNoCopy();
+    give(world.machines, wide);
+    assertFalse(copyAfterAWhile().isEmpty());
   }
 
   @Test
