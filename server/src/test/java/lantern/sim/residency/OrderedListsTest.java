@@ -173,12 +173,13 @@ class OrderedListsTest {
 
   @Test
   void aRebuiltRegionKeepsNoListThatWasOnlyPending() {
-    start(world.machines, wide);
-    give(world.machines, narrow);
-    files.startWithNoRecord(abroad.kill(), narrow);
-    world.runFor(ofSeconds(10));
-    give(world.machines, wide);
-    world.runUntil("it follows the home", () -> files.inForce(abroad).config().equals(wide));
+    assertAPendingListIsTakenBackAfterRebuilding(List.of(abroad));
+  }
+
+  @Test
+  @KnownBug("rebuilt-home-takes-a-pending-list")
+  void norDoesARebuiltHome() {
+    assertAPendingListIsTakenBackAfterRebuilding(home);
   }
 
   @Test
@@ -208,6 +209,17 @@ class OrderedListsTest {
     bothEnds.forEach(files::silence);
     heal.run();
     assertEquals(List.of(), copyAfterAWhile());
+  }
+
+  private void assertAPendingListIsTakenBackAfterRebuilding(List<Machine> region) {
+    start(world.machines, wide);
+    give(world.machines, narrow);
+    region.forEach(Machine::kill);
+    region.forEach(it -> files.startWithNoRecord(it, narrow));
+    world.runFor(ofSeconds(10));
+    give(world.machines, wide);
+    world.runFor(ofSeconds(8));
+    region.forEach(it -> assertEquals(wide.residency(), files.inForce(it).config().residency()));
   }
 
   private Runnable missAnOrderToNarrow() {
