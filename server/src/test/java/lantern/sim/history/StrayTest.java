@@ -559,6 +559,7 @@ class StrayTest {
     stray.cutPower().restoreBlocks(drilled).start();
     lagging.start();
     world.runFor(ofSeconds(6));
+    assertEquals(acknowledged.epoch(), last(lagging).epoch());
 
     mend.run();
 
