@@ -164,7 +164,10 @@ export class Follower {
   async #preview(): Promise<void> {
     const step = this.#step;
     try {
-      await this.#loader.load({ topic: this.#topic, seq: 0, cursor: '0' });
+      await this.#loader.load(
+        { topic: this.#topic, seq: 0, cursor: '0' },
+        () => step === this.#step,
+      );
       this.#wantsPreview = false;
     } catch (cause) {
       if (step !== this.#step) return;
@@ -179,7 +182,7 @@ export class Follower {
     const askedAt = now();
     this.#isForbidden = false;
     try {
-      const snapshot = await this.#loader.load(latest);
+      const snapshot = await this.#loader.load(latest, () => step === this.#step);
       this.#wantsPreview = false;
       if (step !== this.#step) return;
       if (!this.#checksums.acceptsSnapshot(snapshot.checksum)) {

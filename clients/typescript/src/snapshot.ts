@@ -45,8 +45,11 @@ export class Loader {
     this.#surface = surface;
   }
 
-  load(latest: Position): Promise<Checked> {
-    const result = this.#queue.then(() => this.#call(latest));
+  load(latest: Position, isStillWanted: () => boolean): Promise<Checked> {
+    const result = this.#queue.then(() => {
+      if (!isStillWanted()) throw new Error('a later load has taken its place');
+      return this.#call(latest);
+    });
     this.#queue = result.catch(() => {});
     return result;
   }
@@ -79,6 +82,7 @@ export class Loader {
         signal.addEventListener('abort', () => reject(reason ?? signal.reason));
         Promise.resolve(this.#load(latest, signal)).then((value) => {
           if (signal.aborted) endedLate();
+          else this.#surface.noteSnapshot();
           resolve(value);
         }, reject);
       });

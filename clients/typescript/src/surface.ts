@@ -3,15 +3,17 @@ const HANDLERS_WAIT_MS = 10_000;
 
 /** Of every client, since the next user's board has a client of its own. */
 const open = new Set<Surface>();
-let opened = 0;
+/** Puts the openings of boards, and their first snapshots, in order. */
+let moment = 0;
 
 /**
  * Wherever the application shows one followed board. Its `load` and `onEvent` draw there by
  * themselves, and cannot be stopped. So a call that ends late may have drawn over a newer snapshot.
- * Once the board is closed, that goes for any board that was opened after it.
+ * Once the board is closed, that goes for any younger board that had no snapshot yet.
  */
 export class Surface {
-  readonly #number = ++opened;
+  readonly #openedAt = ++moment;
+  #firstShownAt = Number.POSITIVE_INFINITY;
   readonly #overdrawn: () => void;
   /** The unfinished handlers that have not been given up. */
   readonly #handlers = new Set<Promise<unknown>>();
@@ -28,12 +30,19 @@ export class Surface {
 
   /** Notes that a call begins. Call the result if that call has ended late. */
   beginCall(): () => void {
+    const beganAt = moment;
+    const mayReplace = (one: Surface) =>
+      one.#openedAt > this.#openedAt && one.#firstShownAt > beganAt;
     this.#isBlank = false;
     return () => {
-      const hit = open.has(this) ? [this] : [...open].filter((one) => one.#number > this.#number);
+      const hit = open.has(this) ? [this] : [...open].filter(mayReplace);
       // A callback may close any board.
       for (const one of hit) if (open.has(one) && !one.#isBlank) one.#overdrawn();
     };
+  }
+
+  noteSnapshot(): void {
+    this.#firstShownAt = Math.min(this.#firstShownAt, ++moment);
   }
 
   /** Calls an event's handler. Returns a promise only if the handler does. */

@@ -159,6 +159,35 @@ for (const how of ['closes its own board', 'began after the next board was opene
   });
 }
 
+test('a younger board that was shown before the late handler began is not reloaded', async (t) => {
+  const { open, serve, edit, finish } = await site(t);
+  const closed = open();
+  const beside = t.mock.fn(() => 0);
+  open({ load: beside, onState() {} }, 'lisbon/beside');
+  await serve(1);
+  edit('closed', 'event');
+  closed.close();
+  finish[0]?.();
+  await serve(3);
+  equal(beside.mock.callCount(), 1);
+});
+
+test('late handlers that end during one slow load cause only one more', async (t) => {
+  const { open, serve, edit, finish } = await site(t);
+  const closed = open();
+  await serve(1);
+  for (const _ of range(5)) edit('closed', 'event');
+  closed.close();
+  const load = t.mock.fn(() => new Promise<undefined>((done) => setTimeout(done, 8_000)));
+  open({ load, checksumOf: undefined }, 'lisbon/next');
+  for (const handler of finish) {
+    await serve(1);
+    handler();
+  }
+  await serve(30);
+  equal(load.mock.callCount(), 2);
+});
+
 test('a preview that was drawn over is shown again', async (t) => {
   const { lantern, pass } = scene(t);
   let shown = '';
