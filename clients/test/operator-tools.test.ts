@@ -6,6 +6,7 @@ import { copyFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSy
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { type TestContext, test } from 'node:test';
+import { fires } from './alerts.ts';
 import { answers, Cluster, end, freePort, LAUNCHER, ROOT, until } from './cluster.ts';
 import { output } from './programs.ts';
 
@@ -62,27 +63,16 @@ test('prepare trains again after an upgrade in the same folder', async (t) => {
 });
 
 /** Whether the shipped rules page once these answers to a scrape have stood for eight minutes. */
-function pagesForOneFailure(t: TestContext, scrapes: string[]): boolean {
-  const scene = {
-    interval: '1m',
-    input_series: scrapes.flatMap((text, replica) =>
+function pagesForOneFailure(scrapes: string[]): boolean {
+  return fires(
+    'LanternOneFailureFromOutage',
+    scrapes.flatMap((text, replica) =>
       [...text.matchAll(/^(lantern_\w+) ([\d.]+)$/gm)].map(([, name, value]) => ({
         series: `${name}{region="lisbon",instance="${replica}"}`,
         values: `${value}x10`,
       })),
     ),
-    promql_expr_test: [
-      {
-        expr: 'count(ALERTS{alertname="LanternOneFailureFromOutage",alertstate="firing"})',
-        eval_time: '8m',
-        exp_samples: [{ labels: '{}', value: 1 }],
-      },
-    ],
-  };
-  const file = join(temporaryFolder(t), 'scene.json');
-  const rules = join(ROOT, 'deploy/prometheus/alerts.yaml');
-  writeFileSync(file, JSON.stringify({ rule_files: [rules], tests: [scene] }));
-  return spawnSync('promtool', ['test', 'rules', file]).status === 0;
+  );
 }
 
 test('a region of three pages when one voter answers scrapes, but not its neighbours', {
@@ -99,13 +89,11 @@ test('a region of three pages when one voter answers scrapes, but not its neighb
   let well: string[] = [];
   await until('nothing pages', async () => {
     well = await scrape(3);
-    return !pagesForOneFailure(t, well);
+    return !pagesForOneFailure(well);
   });
 
   await cluster.control('pause', 'lisbon-3');
 
-  await until('it pages', async () =>
-    pagesForOneFailure(t, [...(await scrape(2)), ...well.slice(2)]),
-  );
+  await until('it pages', async () => pagesForOneFailure([...(await scrape(2)), ...well.slice(2)]));
   await cluster.control('resume', 'lisbon-3');
 });
