@@ -4,20 +4,32 @@ A marked test must show its bug every time, in seconds. These known issues have 
 
 | Issue | All that is known | Why no test shows it |
 |---|---|---|
+| A few viewers were behind when a run ended | [Two full-scale runs](the-harder-target.md#five-regions) | It was not traced, and has not been seen on one machine |
 | A region stayed behind after a cut past `max_hold` | [One audit run of three](audit-runs.md), on 0.2.0 | It has not come back, and no cause was found. The simulator's `lasting` seeds make such cuts, and require every region to catch up |
 | A reconnect storm did not end | [One run of a benchmark](earlier-measurements.md), on 0.3.0 | The same. It may have been the benchmark's fault |
 | A home of three refused publishes for 2 minutes after kills and pauses | One run, which was not traced | With no cause there is no scenario to write. The simulator's seeds kill and pause such homes, and require them to publish again |
 | A region of 17 was not well 2 minutes after a power cut | [One audit run of four](audit-runs.md#after-the-fixes-to-040), on a saturated machine | No cause was found. The simulator's seeds cut the power of whole regions, and require them to catch up |
 | Two publishes got 503 in a rolling restart | One run of `scripts/operations-run`, of 3.7 million events, on a saturated machine. They came 0.4 s before a replica of their home finished stopping | It was not traced |
-| Feeds up to 5 s late after a link fault on busy hosts | [Runs on saturated machines](earlier-measurements.md), where one case took from 1 to 5 s | The simulator does not charge for the processor time that work takes, and real processes give another figure each time. `LinkFaultTest` bounds such faults on hosts with time to spare |
+| Feeds up to 5 s late after a link fault on busy hosts | [Runs on saturated machines](earlier-measurements.md), where one case took from 1 to 5 s | Six simulated cuts, between hosts whose threads wait 40 to 85 ms, made events 0.3 to 1.8 s late. That keeps the promise |
 | Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It still shows on saturated machines. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
-| A few 429s when the MTU falls or hosts stall | The audit, in some runs | [Both were tried in the simulator](bugs/slow-disks-elect-nobody.md), and neither showed |
-| A padded `close_notify` drops answers | [It follows from the fix](bugs/close-notify-drops-answers.md) | The tests' TLS client is the JDK's, which pads its alerts to 35 bytes |
-| Pages time out on a replica that is short of processor time | [A storm beside busy loops](finishing-a-viewer-first.md) | It takes a starved machine, and no fix is known |
-| Large events on many topics make viewers reconnect | Inferred from [one topic, before it was paced](crowds.md#one-large-event) | It takes root, to cap the network |
-| A home of two is left with lanes of two formations | Random seed 53, at ca4a2ab9 | None has been written yet. Later builds draw another world from that seed |
-| A region cannot return with other lanes | It was repeated on real processes | None has been written yet |
-| A fast clock under a long `retention` | It follows from the code | None has been written yet |
-| Catching up on full hosts refuses publishes; viewers stay away after many deaths | [Runs on 96 hosts](one-region-runs.md) | They take that many machines |
-| A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer |
-| A flood of one topic gets others refused | The audit's `pressure` scene, in two runs | It has not been traced |
+| A few 429s when the MTU falls | The audit, in some runs | [It was tried in the simulator](bugs/slow-disks-elect-nobody.md), and did not show |
+| A rare second copy with no silent path | Two regions got 77 bytes twice in the audit's seed 70109. [The simulator's seed 300238](seals.md) had a second copy at 54daf1c8 | Neither was traced. An audit's seed does not fix its timing, and each build draws another world from a simulator's seed |
+| New topics are made more slowly than by 0.5.0 | One home made 24 and 26 million in 170 s, against 30 million in under 55 s | It repeats on one machine, but takes minutes and a bound on real time. The cause is unknown, and no shorter test was tried |
+| A benchmark leaves more events unacknowledged than with 0.5.0 | [Three runs of each](the-port-beside-0.5.0.md), on one machine | The same |
+| On busy hosts the pace nearly doubles a catch-up | [Five replicas on four crowded cores](live-work-first.md#real-processes) | None has been written yet. `BusyHostsTest` allows twice the least possible time |
+| A home of one lane refused 9% of its publishes when calm | [One run on a region of 40](columns-of-whole-homes.md#on-real-machines), before batches were enlarged | On one simulated replica that was offered 8 and 12 MB/s, one lane refused less than eight did |
+| A lost zone's or region's viewers take 35 and 98 s to move, and storms take too long | [Full-scale runs](the-harder-target.md) | They take that many machines. Only a page's back-off has a test, in `full-replicas.test.ts` |
+| A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer. Four simulated starts, whose threads waited 150 to 500 ms for about 2 s, refused nothing |
+| Five regions fell far behind on oversold hosts | [Full-scale runs](five-region-runs.md), with no control | No cause was found. `starved-heir-keeps-its-lane` and `slow-hosts-store-nothing` are suspects, and have tests |
+
+## Tests that show less than was seen
+
+| Mark | What its test shows | What it leaves open |
+|---|---|---|
+| `slow-hosts-store-nothing` | While every host's threads wait up to 150 ms, a home refuses 100 of 100 publishes in 10 s. With only the home's hosts slow, it stored some | The cause. A suspect is that `Sequencer` abandons a whole batch when one of its publishes is late. This may be why [a real home stored nothing in a spike](hiccups-and-refusals.md) |
+| `flooded-topic-refuses-others` | Topics that share a slot of `TopicThrottle` are refused together | Whether that caused the 429s in the audit's `pressure` scene |
+| `window-holds-itself-down` | A model home refuses a load that fits, long after a flood | Whether a probe's short base is the cause |
+| `flood-slows-a-quiet-project` | A model home with 40 doors takes seven times as long | Why 0.5.0 did better on real hosts |
+| `catch-up-on-full-hosts` | A publish takes 3 s | The refusals that real hosts had |
+| `early-tls-close-misses-answers` | An answer is lost under TLS 1.2 | An alert that is padded past 64 bytes, which the JDK's client cannot send |
+| `full-disk-drops-readers` | A replica with a full disk sends its readers away | Whether that explains all 36 readers that the audit's seed 70109 dropped. It explains the first four |
