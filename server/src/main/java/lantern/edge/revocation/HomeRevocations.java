@@ -211,7 +211,7 @@ final class HomeRevocations {
     boolean hasHealed = wasCutOff && !standing.cutOff();
     wasCutOff = standing.cutOff();
     if (hasHealed || lagNanos <= ASK_AFTER_NANOS) sent.forget();
-    if (lagNanos > ASK_AFTER_NANOS) sent.ask();
+    if (lagNanos > ASK_AFTER_NANOS) sent.ask(notices);
 
     boolean hasEveryNotice = notices == 0 || !hasGap;
     isCurrent =

@@ -23,6 +23,7 @@ final class NoticeCount {
   private long countedNanos;
   private long askedNanos;
   private long asked;
+  private long hadWhenAsked;
   private boolean isAsking;
   private boolean wasEverCounted;
 
@@ -33,11 +34,16 @@ final class NoticeCount {
         List.of(new Draft(Revocation.noticesOf(home), new byte[] {'0'}, null, wrongSeq));
   }
 
-  /** Does nothing while a question is under way, or one was just asked. */
-  void ask() {
+  /**
+   * Does nothing while a question is under way, or one was just asked.
+   *
+   * @param notices how many the process has taken
+   */
+  void ask(long notices) {
     if (isAsking || (answer != null && all.nowNanos() - askedNanos < ASK_EVERY_NANOS)) return;
     askedNanos = all.nowNanos();
     isAsking = true;
+    hadWhenAsked = notices;
     long number = ++asked;
     all.publisher.publish(
         question, all.nowNanos(), told -> all.heads.post(() -> take(number, told.getFirst())));
@@ -74,7 +80,8 @@ final class NoticeCount {
     isAsking = false;
     answer = outcome;
     if (outcome instanceof Outcome.WrongSeq(long head)) {
-      sent = head;
+      // A home with fewer has lost its history, and the process may lack any of the new one.
+      sent = head < hadWhenAsked ? Long.MAX_VALUE : head;
       wasEverCounted = true;
       countedNanos = all.nowNanos();
     }
