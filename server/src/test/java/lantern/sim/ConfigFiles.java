@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +42,13 @@ public final class ConfigFiles {
   private final Map<Host, LiveConfig> lives = new HashMap<>();
   private final Map<Region, Config> firstFiles = new HashMap<>();
   private final Set<Host> silenced = new HashSet<>();
-  private final Set<Config> ordered = new HashSet<>();
+  private final List<Config> ordered = new ArrayList<>();
+
+  /** How many of the orders each host is past. Those excuse nothing more there. */
+  private final Map<Host, Integer> spent = new HashMap<>();
+
+  private final IdentityHashMap<ConfigRecord, Integer> spentInRecord = new IdentityHashMap<>();
+  private final Map<Host, Config> lastKnown = new HashMap<>();
 
   /** Whom each replica reached at its last review. Any other greets it on coming into reach. */
   private final Map<Host, Set<Program>> linked = new HashMap<>();
@@ -98,7 +106,9 @@ public final class ConfigFiles {
 
   /** What a replica's folder records. */
   public ConfigRecord record(Machine machine) {
-    return lives.get(machine).told().record();
+    var record = lives.get(machine).told().record();
+    spentInRecord.put(record, spent.getOrDefault(machine, 0));
+    return record;
   }
 
   /** As on a folder with that record. */
@@ -106,7 +116,8 @@ public final class ConfigFiles {
     var self = Optional.of(host.id).filter(_ -> host instanceof Machine);
     var live = new LiveConfig(former, file, host.region, self, answersAtStart(host, file));
     if (self.isPresent()) firstFiles.putIfAbsent(host.region, file);
-    requireAnOrder(former, live.get());
+    if (spentInRecord.get(former) instanceof Integer then) spent.put(host, then);
+    judge(host, former, live.inForce().record());
     lives.put(host, live);
     give(host, () -> file);
     if (host instanceof Machine machine) {
@@ -154,6 +165,7 @@ public final class ConfigFiles {
   /** The same, if the command reaches only these. */
   public void apply(Config file, List<Machine> reached) {
     ordered.add(file);
+    lives.forEach((host, live) -> spendOrders(host, live.get()));
     for (var it : reached) {
       if (it.isUp() && lives.containsKey(it))
         lives.get(it).apply(file.id(), world.time.nowNanos() / 1_000_000);
@@ -209,33 +221,51 @@ public final class ConfigFiles {
     linked.put(host, now);
   }
 
-  /** A record that was not known may give way to one that is. */
-  private void requireAnOrder(ConfigRecord former, Config to) {
-    if (former.basis() != Basis.KNOWN) return;
-    var before = former.config().topology();
+  /** A record that becomes known is also held against the last one that its host knew. */
+  private void judge(Host host, ConfigRecord from, ConfigRecord to) {
+    var open = ordered.subList(spent.getOrDefault(host, 0), ordered.size());
+    if (from.basis() != Basis.LOST || to.basis() == Basis.LOST) {
+      requireNoDeletion(from.config(), to.config(), open);
+    }
+    if (from.basis() == to.basis()) requireNoWidening(from.config(), to.config(), open);
+    if (to.basis() == Basis.KNOWN
+        && host instanceof Machine
+        && lastKnown.put(host, to.config()) instanceof Config known
+        && from.basis() != Basis.KNOWN) {
+      requireNoDeletion(known, to.config(), open);
+      requireNoWidening(known, to.config(), open);
+    }
+    spendOrders(host, to.config());
+  }
+
+  private void spendOrders(Host host, Config inForce) {
+    spent.merge(host, ordered.lastIndexOf(inForce) + 1, Math::max);
+  }
+
+  private static void requireNoDeletion(Config from, Config to, List<Config> orders) {
     var after = to.topology();
+    var removed = from.topology().regions().stream().filter(it -> !after.has(it)).toList();
+    boolean isShorter = to.retention().compareTo(from.retention()) < 0;
+    Predicate<Config> explains =
+        it ->
+            (!isShorter || it.retention().equals(to.retention()))
+                && removed.stream().noneMatch(it.topology()::has);
     Judge.require(
-        to.retention().compareTo(former.config().retention()) >= 0
-            || wasOrdered(it -> it.retention().compareTo(to.retention()) <= 0),
+        (!isShorter && removed.isEmpty()) || orders.stream().anyMatch(explains),
         "a config file deletes nothing before an order");
-    for (var home : before.regions()) {
-      Judge.require(
-          after.has(home) || wasOrdered(it -> it.in(home).isEmpty()),
-          "a config file deletes nothing before an order");
-      for (var region : after.regionsKeeping(home)) {
+  }
+
+  private void requireNoWidening(Config from, Config to, List<Config> orders) {
+    for (var home : from.topology().regions()) {
+      for (var region : to.topology().regionsKeeping(home)) {
+        Predicate<Config> allows = it -> it.residency().allows(region, home);
         Judge.require(
-            before.residency().allows(region, home)
-                || wasOrdered(it -> it.residency().allows(region, home))
-                || (ordered.isEmpty()
-                    && firstFiles.get(home) instanceof Config first
-                    && first.residency().allows(region, home)),
+            allows.test(from)
+                || orders.stream().anyMatch(allows)
+                || (ordered.isEmpty() && allows.test(firstFiles.getOrDefault(home, from))),
             "no list widens before an order");
       }
     }
-  }
-
-  private boolean wasOrdered(Predicate<Config> isSo) {
-    return ordered.stream().anyMatch(isSo);
   }
 
   private static InetSocketAddress address(Machine machine, int port) {
@@ -282,7 +312,7 @@ public final class ConfigFiles {
     public void adopt(ConfigRecord taken) throws IOException {
       var next = taken.config();
       if (process instanceof Instance it) {
-        requireAnOrder(live.inForce().record(), next);
+        judge(it.machine, live.inForce().record(), taken);
         var voters = it.report().groups().stream().flatMap(group -> group.voters().stream());
         Judge.require(
             voters.filter(it.topology::has).allMatch(next.topology()::has),

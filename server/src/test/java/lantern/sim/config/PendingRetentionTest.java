@@ -162,6 +162,21 @@ class PendingRetentionTest {
     assertTrue(first.disk.volume.paths().stream().anyMatch(it -> it.startsWith("lanes/" + other)));
   }
 
+  @Test
+  void aRemovalIsNotRepeatedOnTheWordOfAReplicaThatMissedTheRegionsReturn() {
+    startWithTheTypoPending(3, 1);
+    var other = world.machines.getLast().kill().region;
+    var homeAlone = files.listing(world.in(0), ofMinutes(10));
+    world.in(0).forEach(it -> files.give(it, () -> homeAlone));
+    world.runFor(ofSeconds(8));
+    files.apply(homeAlone);
+    world.runFor(ofSeconds(5));
+    give(List.of(first));
+
+    files.start(first.kill(), homeAlone);
+    assertTrue(files.inForce(first).config().topology().has(other));
+  }
+
   private void plan(Integer... sizes) {
     world =
         new World(Settings.of(sizes).withLanes(8).withRetention(ofSeconds(3), ofMinutes(30)), 1);
