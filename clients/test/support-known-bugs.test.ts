@@ -1,0 +1,101 @@
+// Wrong answers to support staff that are still open bugs.
+
+import { deepEqual, match, notEqual } from 'node:assert/strict';
+import { type TestContext, test } from 'node:test';
+import type { Page } from 'playwright-core';
+import { Cluster, type Replica, until } from './cluster.ts';
+import { jsonCall } from './json-call.ts';
+import { RawSocket, tokenOf } from './people.ts';
+import { launchChromium } from './web.ts';
+
+const topic = 'sydney/acme/roadmap';
+
+async function start(t: TestContext) {
+  const browser = await launchChromium(t);
+  const cluster = await Cluster.start('--regions', 'lisbon,sydney', '--replicas', '1', '--auth');
+  t.after(() => cluster.stop());
+  const [lisbon, sydney] = cluster.replicas as [Replica, Replica];
+  const staff = tokenOf(cluster, { admin: true, subscribe: ['*'], publish: ['*'] });
+  const alice = tokenOf(cluster, { subscribe: ['*'], presence: ['*'] }, { sub: 'alice' });
+  const ask = (path: string) => jsonCall(`${lisbon.admin}/v1/${path}`, staff);
+  const store = (key: string) =>
+    until('it is stored', async () => {
+      const answer = await jsonCall(`${sydney.client}/v1/publish`, staff, { topic, key, data: 1 });
+      return answer.status === 200;
+    });
+  const open = async (fragment: string, timezoneId = 'UTC') => {
+    const page = await browser.newPage({ timezoneId });
+    await page.addInitScript(`sessionStorage['lantern-admin-token'] = '${staff}'`);
+    await page.goto(`${lisbon.admin}/${fragment}`);
+    return page;
+  };
+  return { cluster, lisbon, sydney, alice, ask, store, open };
+}
+
+const eventsOn = (page: Page) => page.getByRole('region', { name: 'Events' }).innerText();
+
+test('an event that a user got is not called "not sent" after her replica restarts', {
+  todo: 'known bug console-says-not-sent-after-a-restart',
+}, async (t) => {
+  const { cluster, lisbon, sydney, alice, store, open } = await start(t);
+  const first = new RawSocket(t, lisbon.client, alice, { type: 'subscribe', topic });
+  await until('she has subscribed', () => first.all('subscribed').length);
+  await store('one');
+  await until('she has the first event', () => first.all('event').length);
+  await cluster.control('stop', lisbon.id);
+  await cluster.restart(lisbon.id);
+  const cursor = first.all('event')[0].cursor;
+  const second = new RawSocket(t, sydney.client, alice, { type: 'subscribe', topic, cursor });
+  await until('she has resumed', () => second.all('subscribed').length);
+
+  const page = await open(`#support?user=alice&topic=${topic}`);
+
+  const label = await page.getByRole('row', { name: /^#1 / }).locator('.pill').innerText();
+  notEqual(label, 'not sent');
+});
+
+test('a lookup of a topic says that its home is cut off', {
+  todo: 'known bug support-hides-a-cut',
+}, async (t) => {
+  const { cluster, ask, store, open } = await start(t);
+  await cluster.control('cut', 'sydney');
+  await store('one');
+  await until('Lisbon knows of the cut', async () =>
+    (await ask('state')).homes?.some(({ state }: { state: string }) => state === 'cut_off'),
+  );
+
+  const page = await open(`#support?topic=${topic}`);
+
+  match(await eventsOn(page), /the latest is #1|cut off/);
+});
+
+test("a member of a topic's roster is found on that topic", {
+  todo: 'known bug who-misses-a-rooms-members',
+}, async (t) => {
+  const { sydney, alice, ask } = await start(t);
+  const socket = new RawSocket(t, sydney.client, alice, { type: 'join', topic, id: 'tab' });
+  await until('she has the roster', () => socket.all('presence').length);
+
+  const byTopic = await ask(`cluster/connections?topic=${topic}`);
+  const byUser = await ask('cluster/connections?sub=alice');
+
+  deepEqual([byTopic.connection_count, byUser.connections[0].topics[0].topic], [1, topic]);
+});
+
+test('a link with "Events from" shows the same events in another time zone', {
+  todo: 'known bug support-link-shifts-with-the-zone',
+}, async (t) => {
+  const { ask, store, open } = await start(t);
+  const minuteAgo = new Date(Date.now() - 60_000).toISOString().slice(0, 16);
+  await store('one');
+  await until('Lisbon has it', async () => (await ask(`topic?topic=${topic}`)).head === 1);
+  const own = await open('#support');
+  await own.locator('#inquiry').getByLabel('Topic').fill(topic);
+  await own.getByLabel('Events from').fill(minuteAgo);
+  await own.getByRole('button', { name: 'Look up' }).click();
+  await own.getByRole('row', { name: /^#1 / }).waitFor();
+
+  const colleagues = await open(new URL(own.url()).hash, 'America/New_York');
+
+  match(await eventsOn(colleagues), /^#1\s/m);
+});

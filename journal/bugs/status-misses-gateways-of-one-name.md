@@ -1,0 +1,15 @@
+# `lantern status` misses a killed gateway if another has the same `--admin` (open)
+
+**Found by** a model that was testing the operator's tools, on real processes.
+
+**Steps.** Form a region of one replica. Start two gateways, each on its own network address, and both with `--admin 0.0.0.0:9400`. Run `lantern status`. Kill one gateway, wait 12 s, and run it again.
+
+**How it showed.** The first run counted one gateway. The second said "No problems" and exited 0. That happened in both of two tries. No client got a wrong answer.
+
+**Cause.** By the code, `GatewayServer` takes the text of `--admin` as the gateway's name. `GatewayView.of` and `Departures` merge by name, so the one that lives hides the dead one.
+
+**Control.** With its own address in each `--admin`, two are counted, and the killed one is `lost`.
+
+**Fix.** None has been tried.
+
+**Test.** A marked one in `status-known-bugs.test.ts`. Two processes on one machine cannot share `0.0.0.0:9400`, so there both have `--admin localhost:PORT`, and each resolves that name to another loopback address.
