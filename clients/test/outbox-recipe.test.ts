@@ -199,6 +199,7 @@ test('an application moves to a copy without its relay, and the pulse tells its 
   const beat = async () => JSON.parse((await rig.docs.fetchBoard(left, topic)).generation).beat;
   const first = await beat();
   await until('a heartbeat has passed', async () => (await beat()) > first + 1);
+  equal(page.state, 'live', 'or else the test cannot tell that it is the pulse which acts');
 
   // As if the backend had sent the pulse until it moved.
   const backend = startBackend(t, old);

@@ -103,7 +103,7 @@ public final class ClientPort implements AutoCloseable {
   private final SpillFile spill;
   private final EventLoopGroup loops;
   private final EventLoopGroup publisherLoops;
-  private final List<Shard> shards = new ArrayList<>();
+  final List<Shard> shards = new ArrayList<>();
   private final ServerSocketChannel listener;
 
   private ClientPort(Parts parts, PortLimits limits, Transport transport) {

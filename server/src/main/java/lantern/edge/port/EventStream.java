@@ -235,14 +235,17 @@ final class EventStream extends Subscriber {
 
   /**
    * Whether the stream goes on without a topic for now. The client is told once, when another topic
-   * has been answered: if none is, a single refusal ends the stream.
+   * has been answered: if none is, a single refusal ends the stream. So does that of a topic which
+   * was being served, and the client then resumes from its id.
    */
   private boolean outlives(Frame.Failure failure) {
     if (failure.code() != ErrorCode.NOT_READY || failure.topic() == null) return false;
+    int i = topics.indexOf(Topic.parse(failure.topic()).orElseThrow());
+    boolean hasLeftItsStart = epochs[i] != null;
+    if (hasLeftItsStart) return false;
     boolean isNews = unserved.put(failure.topic(), failure) == null;
     if (unserved.size() == topics.size()) return false;
     if (isNews && servesAny) put(FrameJson.of(failure));
-    int i = topics.indexOf(Topic.parse(failure.topic()).orElseThrow());
     Runnable again =
         () -> {
           if (session() instanceof Session open)

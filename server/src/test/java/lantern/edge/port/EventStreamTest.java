@@ -11,6 +11,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
 import lantern.base.access.Grant;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -56,6 +58,31 @@ class EventStreamTest {
     port.topics.unserved = null;
     expect(stream, "k3x9-1,k3x9-0", "'subscribed','topic':'lisbon/board'");
     expect(stream, "k3x9-2,k3x9-0", "'event'");
+  }
+
+  /** As when its home's revoked tokens are no longer known. */
+  @Test
+  void aTopicThatStopsBeingServedEndsTheStreamAtItsCursorAndRepeatsNothing() throws IOException {
+    port.topics.publish(BOARD, 2);
+    Caller stream = port.connect().request(TWO_TOPICS + "&cursor=0,0").expect(200, "");
+    while (!stream.line().startsWith("id: k3x9-2,")) {}
+
+    var refusal = new Frame.Failure(ErrorCode.NOT_READY, "not now", BOARD.name());
+    for (Shard shard : port.gateway.shards) {
+      shard.loop.execute(
+          () -> {
+            for (var subscriber : shard.subscribers.all()) {
+              subscriber.session().keepOnly(topic -> !topic.equals(BOARD), _ -> refusal);
+            }
+          });
+    }
+
+    String id = "";
+    for (String line = ""; !line.startsWith("retry:"); line = stream.line()) {
+      assertFalse(line.matches("data: .*.type.:.event.*"), line);
+      if (line.startsWith("id: ")) id = line;
+    }
+    assertTrue(id.startsWith("id: k3x9-2,"), id);
   }
 
   @Test
