@@ -7,6 +7,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Consensus and recovery
 
 - [Forming on an order](forming-on-an-order.md)
+- [Settings in the log](settings-in-the-log.md). Not built yet.
 - [Seals](seals.md)
 - [Revoking](revoking.md)
 - [Presence](presence.md)

@@ -123,7 +123,7 @@ public final class ConfigFiles {
     if (host instanceof Machine machine) {
       machine.ownFile = live.get().topology();
       if (machine.start().isUp()) {
-        if (machine.process.disk.wasCopy()) live.distrustRecord();
+        if (machine.process.disk.wasSuspect()) live.distrustRecord();
         machine.process.disk.keepUnlistedWhile(live::isLost);
         putInForce(machine.process, live.inForce().record());
       }

@@ -156,8 +156,8 @@ public final class LiveConfig implements Supplier<Config> {
   }
 
   /**
-   * For a folder that is a copy, before its replica answers anyone. It may come from a drill, whose
-   * orders are not this cluster's.
+   * For a folder that is suspect, before its replica answers anyone. It may come from a drill,
+   * whose orders are not this cluster's.
    */
   public void distrustRecord() {
     if (decided.basis() != Basis.KNOWN) return;

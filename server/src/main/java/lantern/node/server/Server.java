@@ -96,7 +96,7 @@ public final class Server implements LiveConfig.Subject {
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
     disk = Disk.open(data, config.cluster(), self, topology, core::wake);
     book.keepIn(addressFile);
-    if (disk.wasCopy()) live.distrustRecord();
+    if (disk.wasSuspect()) live.distrustRecord();
     disk.keepUnlistedWhile(live::isLost);
     record.save(live.inForce().record());
     indexes =

@@ -73,6 +73,7 @@ public final class Disk implements AutoCloseable {
   private final Closeable files;
   private final Origin origin;
   private final boolean wasCopy;
+  private final boolean wasSuspect;
   private volatile BooleanSupplier keepsUnlisted = () -> false;
   private final Column column;
   private final FloorFile floor;
@@ -126,6 +127,7 @@ public final class Disk implements AutoCloseable {
             origin.isCopy(),
             otherCopies::mendsLostFiles);
     if (origin.isCopy()) store.suspectAsCopy(() -> origin.renewIfDue(host.workers.nanoTime()));
+    wasSuspect = wasCopy || store.holdsSuspectLane();
     renewOrigin();
     wal.start(() -> store.syncWal() ? WHEN_WOKEN : AFTER_A_PAUSE);
     writer.start(() -> store.write() ? AT_ONCE : WHEN_WOKEN);
@@ -193,9 +195,9 @@ public final class Disk implements AutoCloseable {
     keepsUnlisted = isInDoubt;
   }
 
-  /** Whether the folder was found to be a copy, as of a backup, when it was opened. */
-  public boolean wasCopy() {
-    return wasCopy;
+  /** Whether the folder was a copy, or had gone back or lost entries, when it was opened. */
+  public boolean wasSuspect() {
+    return wasSuspect;
   }
 
   /** Which lanes of the other homes this folder is to keep. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiFunction;
 import lantern.base.admission.Outcome;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
@@ -142,12 +143,26 @@ class PendingRetentionTest {
 
   @Test
   void aCopiedFolderThatHadTheOrderInADrillGivesItToNobody() {
+    assertADrillsOrderGoesToNobody(Machine::restore);
+  }
+
+  @Test
+  void norDoesOneWhoseVolumeTakesTheRealOnesPlace() {
+    assertADrillsOrderGoesToNobody(
+        (stray, volume) -> {
+          world.runFor(ofSeconds(2));
+          return stray.kill().restoreDataVolume(volume);
+        });
+  }
+
+  private void assertADrillsOrderGoesToNobody(
+      BiFunction<Machine, Machine.Snapshot, Machine> bring) {
     startWithTheTypoPending(3);
     var stray = world.machines.getLast();
     var drilled =
         new ConfigRecord(
             typo, new OrderStamps(Map.of("retention", 9L), 0), ConfigRecord.Basis.KNOWN);
-    files.start(stray.restore(stray.snapshot()), typo, drilled);
+    files.start(bring.apply(stray, stray.snapshot()), typo, drilled);
     assertEquals(List.of(), expiredAfterAWhile());
     assertEquals(files.record(first), files.record(stray));
   }
