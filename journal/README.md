@@ -14,6 +14,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Ranking two histories](ranking-histories.md)
 - [Dated epochs](dated-epochs.md)
 - [Leads on lost data](leads-on-lost-data.md)
+- [Leads after 0.6.0](leads-after-0.6.0.md)
 - [One entry in flight](one-entry-in-flight.md)
 - [The gap between batches](the-gap-between-batches.md)
 - [Passing entries on](passing-entries-on.md)

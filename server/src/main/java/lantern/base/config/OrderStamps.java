@@ -25,7 +25,7 @@ public record OrderStamps(Map<String, Long> bySetting, int narrowings) {
   private static final int MAX_STAMPS = 256;
 
   /** Stands for a home's list, and for its removal. */
-  static String settingOf(Region home) {
+  public static String settingOf(Region home) {
     return HOME + home;
   }
 

@@ -14,6 +14,7 @@ import lantern.base.cluster.Residency;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigException;
 import lantern.base.config.ConfigRecord;
+import lantern.base.config.OrderStamps;
 import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;
 import lantern.sim.ResidencyJudge;
@@ -209,6 +210,55 @@ class OrderedListsTest {
     bothEnds.forEach(files::silence);
     heal.run();
     assertEquals(List.of(), copyAfterAWhile());
+  }
+
+  @Test
+  @KnownBug("restore-undoes-a-narrowing")
+  void backupsFromBothSidesOfAnOrderLeakNothing() {
+    start(world.machines, wide);
+    var before = allBut(home).stream().map(files::record).toList();
+    give(world.machines, narrow);
+    order(narrow, world.machines);
+    world.judge.historyIsLost = true;
+    world.machines.forEach(it -> it.restore(it.kill().snapshot()));
+
+    for (int i = 0; i < before.size(); i++) files.start(allBut(home).get(i), narrow, before.get(i));
+    world.runFor(ofSeconds(15));
+    start(home, narrow);
+
+    assertNoCopy();
+  }
+
+  @Test
+  @KnownBug("copy-obeys-a-superseded-order")
+  void aCopiedFolderObeysNoOrderThatALaterOneHasUndone() {
+    start(world.machines, wide);
+    give(world.machines, narrow);
+    order(narrow, world.machines);
+    var running = allBut(List.of(listed.kill()));
+    give(running, wide);
+    order(wide, running);
+    running.forEach(Machine::kill);
+    start(List.of(listed), wide);
+    world.judge.historyIsLost = true;
+
+    start(List.of(abroad.restore(abroad.kill().snapshot())), wide);
+
+    assertEquals(wide.residency(), files.inForce(abroad).config().residency());
+  }
+
+  @Test
+  @KnownBug("held-stray-narrows-the-list")
+  void aReplicaThatNeverHearsItsHomeGivesNoOrderOfADrill() {
+    start(world.machines, wide);
+    var stray = home.getLast().kill();
+    world.cut(List.of(stray), home.subList(0, 2));
+    var stamps = new OrderStamps(Map.of(OrderStamps.settingOf(stray.region), 9L), 1);
+
+    files.start(stray, narrow, new ConfigRecord(narrow, stamps, ConfigRecord.Basis.KNOWN));
+    world.runFor(ofSeconds(15));
+
+    assertEquals(wide.residency(), files.inForce(abroad).config().residency());
   }
 
   private void assertAPendingListIsTakenBackAfterRebuilding(List<Machine> region) {
