@@ -20,6 +20,4 @@ Models that tested 0.6.0 and its first fixes suspected these, and did not show t
 ## Tests that a second reader found weaker
 
 - `ConfigFiles` lets a list widen to the home's first file before any order, and does not check the replica's own file.
-- A wait of 8 s in `OrderedListsTest` drops the case of two replicas that start back to back.
-- `NonKeeperTest` kills the former voters together, and no longer one by one.
 - `CloseNotifyTest`'s short record seems not to be short.

@@ -123,6 +123,21 @@ class NonKeeperTest {
 
   @Test
   void andSoIsOneThatHasShrunkToOneBeforeTheFileDoes() {
+    shrinkToOne(true);
+
+    assertIsBelievedThroughACut();
+  }
+
+  @Test
+  void evenIfNoTunnelOutlivesTheFormerVoters() {
+    shrinkToOne(false);
+    home.forEach(Machine::kill);
+    first.start();
+
+    assertIsBelievedThroughACut();
+  }
+
+  private void shrinkToOne(boolean stopsEachInTurn) {
     create(Reason.OFF_THE_LIST);
     var lane = world.settle().topology.lanes().getFirst();
 
@@ -136,13 +151,8 @@ class NonKeeperTest {
             return !world.group(first, lane).voters().contains(leaving.id);
           });
       world.runFor(ofSeconds(5));
+      if (stopsEachInTurn) leaving.kill().world.runFor(ofSeconds(5));
     }
-
-    // No tunnel outlives the former voters.
-    home.forEach(Machine::kill);
-    first.start();
-
-    assertIsBelievedThroughACut();
   }
 
   private void assertIsBelievedThroughACut() {

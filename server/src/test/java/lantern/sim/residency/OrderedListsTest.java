@@ -173,6 +173,21 @@ class OrderedListsTest {
   }
 
   @Test
+  void norWhenTheTwoStartBackToBack() {
+    start(world.machines, narrow);
+    give(world.machines, wide);
+    order(wide, world.machines);
+    listed.kill();
+    give(world.machines, narrow);
+    order(narrow, world.machines);
+    home.forEach(Machine::kill);
+    abroad.kill();
+    files.start(listed, wide);
+    files.start(abroad, narrow);
+    assertEquals(narrow, files.inForce(abroad).config());
+  }
+
+  @Test
   void aRebuiltRegionKeepsNoListThatWasOnlyPending() {
     assertAPendingListIsTakenBackAfterRebuilding(List.of(abroad));
   }
