@@ -51,9 +51,6 @@ final class Leader implements Role, Appender {
   /** The local time at which the lane's clock read 0. */
   private final long clockZeroNanos;
 
-  /** The configuration catches up with these once the lane works again. */
-  private Outages outages;
-
   private Entry written;
   private long writtenAtNanos;
   private long committedAtNanos;
@@ -77,7 +74,6 @@ final class Leader implements Role, Appender {
     this.electedAtNanos = nowNanos;
     this.committedAtNanos = nowNanos;
     this.reviewAtNanos = nowNanos;
-    this.outages = group.configuration().outages();
     this.written = log.last();
     this.clockZeroNanos = group.grewAtNanos() - MILLISECONDS.toNanos(written.clockMillis());
   }
@@ -90,9 +86,7 @@ final class Leader implements Role, Appender {
     var leader = new Leader(group, nowNanos);
     group.become(leader);
     var configuration = group.configuration();
-    boolean endsOutage = !leader.outagesAt(nowNanos).equals(leader.outages);
-    if (configuration.removed().isEmpty() && !endsOutage)
-      leader.noOp(leader.written.epoch(), nowNanos);
+    if (configuration.removed().isEmpty()) leader.noOp(leader.written.epoch(), nowNanos);
     else leader.reconfigure(configuration, leader.written.epoch(), nowNanos);
   }
 
@@ -196,10 +190,7 @@ final class Leader implements Role, Appender {
     var absences =
         host.retention.absences(
             group.lane.id().number(), configuration.absences(), clockMillis(nowNanos), nowNanos);
-    // While every commit is as slow as an outage, recording each would leave no room for a batch.
-    boolean isOutageOver =
-        !outages.equals(configuration.outages()) && outagesAt(nowNanos).equals(outages);
-    return absences.equals(configuration.absences()) && !isOutageOver
+    return absences.equals(configuration.absences())
         ? Optional.empty()
         : Optional.of(configuration.with(absences));
   }
@@ -219,12 +210,6 @@ final class Leader implements Role, Appender {
             && configuration.sealKey().equals(SealKey.NONE)
             && host.levels.allows(FeatureLevel.RELEASE_0_6);
     return needsOne ? Optional.of(configuration.with(SealKey.draw(host.random))) : Optional.empty();
-  }
-
-  /** As they would stand if an entry were written now. */
-  private Outages outagesAt(long nowNanos) {
-    long horizonMillis = host.retention.longestHoldMillis();
-    return outages.after(written.clockMillis(), clockMillis(nowNanos), horizonMillis);
   }
 
   private long clockMillis(long nowNanos) {
@@ -342,16 +327,14 @@ final class Leader implements Role, Appender {
   }
 
   private void reconfigure(Configuration configuration, Epoch epoch, long nowNanos) {
-    var next =
-        configuration.with(configuration.level().updated(host.levels)).with(outagesAt(nowNanos));
+    var next = configuration.with(configuration.level().updated(host.levels));
     append(Entry.Kind.CONFIGURATION, epoch, 0, next.encode(), nowNanos);
   }
 
   private Entry append(Entry.Kind kind, Epoch epoch, int eventCount, byte[] body, long nowNanos) {
     long clockMillis = clockMillis(nowNanos);
     var absences = group.configuration().absences();
-    outages = outagesAt(nowNanos);
-    var limits = host.retention.limits(group.lane, absences, outages, clockMillis, nowNanos);
+    var limits = host.retention.limits(group.lane, absences, clockMillis, nowNanos);
     var stamp =
         new Entry.Stamp(
             epoch,

@@ -72,7 +72,6 @@ final class Receipts {
 
   void heard(long position, RegionRoom room, long nowNanos) {
     boolean isBack = nowNanos - heardAtNanos > SILENT_NANOS;
-    boolean hasGained = wasHeard && !isBack && position > furthestThrough;
     heardAtNanos = nowNanos;
     wasHeard = true;
     if (position > furthestThrough) advancedAtNanos = nowNanos;
@@ -91,8 +90,7 @@ final class Receipts {
         confirmed.add(sample);
     }
     age(nowNanos);
-    // A disk counts as full well before it stops taking entries.
-    if (room.cannotStore() && !hasGained) return;
+    if (room.cannotStore()) return;
     wasPresent = true;
     presentAtNanos = nowNanos;
     presentThrough = confirmedThrough;
@@ -116,7 +114,7 @@ final class Receipts {
     return confirmedThrough;
   }
 
-  /** How far it had confirmed when it was last present. */
+  /** How far it had confirmed when it was last present. A full disk may go on storing a while. */
   long presentThrough() {
     return presentThrough;
   }
