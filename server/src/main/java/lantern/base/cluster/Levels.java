@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,7 @@ public final class Levels {
   private volatile FeatureLevel floor;
   private volatile FeatureLevel inForce = FeatureLevel.BASE;
   private volatile @Nullable Older older;
+  private final Set<FeatureLevel> heardReleases = new CopyOnWriteArraySet<>();
 
   public Levels(Release release, Folder folder) {
     this.release = release;
@@ -97,6 +100,7 @@ public final class Levels {
    */
   public boolean admits(ReplicaId peer, FeatureLevel theirs, long nowNanos) {
     if (theirs.isBelow(floor)) return false;
+    heardReleases.add(theirs);
     if (theirs.isBelow(release.newest)
         && !(older instanceof Older last && nowNanos - last.heardAtNanos < NOTE_EVERY_NANOS)) {
       older = new Older(peer, nowNanos);
@@ -107,6 +111,11 @@ public final class Levels {
   /** The latest peer of an older release that was admitted. */
   public Optional<Older> older() {
     return Optional.ofNullable(older);
+  }
+
+  /** Whether a peer whose release lacks this level has ever been admitted. */
+  public boolean hasHeardOneWithout(FeatureLevel level) {
+    return heardReleases.stream().anyMatch(it -> it.isBelow(level));
   }
 
   /** After this, the process cannot go back to a release that lacks the level. */

@@ -218,7 +218,7 @@ public final class Replica {
 
   /** Two replicas of 0.5.0 would pass any home's events between them, whatever its list. */
   private boolean mayLeak(List<Draft> drafts) {
-    return levels.older().isPresent()
+    return levels.hasHeardOneWithout(FeatureLevel.RELEASE_0_6)
         && drafts.stream().anyMatch(it -> topology.residency().hasList(it.topic().home()));
   }
 

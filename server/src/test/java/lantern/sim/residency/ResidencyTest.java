@@ -254,6 +254,16 @@ class ResidencyTest {
         });
   }
 
+  @Test
+  void itTakesThemBesideAReleaseThatKnowsListsThoughThatOnesUpgradeIsUnfinished() {
+    plan(SMALL).restrict(NARROW);
+    in(UNLISTED).release = new Levels.Release(FeatureLevel.RELEASE_0_6, ofSeconds(1));
+    awaitWell();
+    world.runFor(ofSeconds(3));
+    assertEquals(FeatureLevel.BASE, in(HOME).process.replica.levels().inForce());
+    assertInstanceOf(Outcome.Stored.class, world.publish(in(HOME), topic));
+  }
+
   /** Under publishes and presence notes, from before the cut until after it. */
   private void assertACutCutsOff() {
     awaitWell();

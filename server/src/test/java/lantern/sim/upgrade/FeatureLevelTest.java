@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static lantern.base.cluster.FeatureLevel.BASE;
 import static lantern.base.cluster.FeatureLevel.NEWEST;
+import static lantern.base.cluster.FeatureLevel.RELEASE_0_6;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -66,6 +67,22 @@ class FeatureLevelTest {
       var waited = awaitRise(world);
       assertTrue(waited.compareTo(TRIAL) >= 0, "it rose after " + waited);
       world.settle();
+    }
+  }
+
+  @Test
+  void theLastReleasesLevelStaysInForceThroughARollingRestartAndItsWayBack() {
+    var last = new Levels.Release(RELEASE_0_6, TRIAL);
+    try (var world = new World(Settings.of(3, 1), 1)) {
+      world.machines.forEach(machine -> machine.release = last);
+      world.settle().runFor(TRIAL);
+      for (var release : List.of(NEW, last, NEW)) {
+        for (var machine : world.machines) {
+          restart(machine, release);
+          world.settle().machines.forEach(it -> assertEquals(RELEASE_0_6, levelsOf(it).inForce()));
+        }
+      }
+      awaitRise(world);
     }
   }
 
