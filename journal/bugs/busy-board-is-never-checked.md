@@ -1,4 +1,4 @@
-# An `onEvent` that awaits lets checksums go unchecked (open)
+# An `onEvent` that awaits lets checksums go unchecked
 
 **Found by** a model that was testing the clients and the outbox on real processes.
 
@@ -10,6 +10,10 @@
 
 **Control.** With a handler that does not await, there is one `bad_checksum`, and the page mends itself.
 
-**Fix.** None has been tried.
+**Fix.** `delivery.ts` compares after every call of the handler, and again when the last running one ends. A match settles it, so a handler that applies its event before it awaits is never delayed. A difference may only mean that a handler has yet to apply its event. If it lasts for a second, or the next event has a null checksum, events are held back until the handlers have ended, and the comparison then decides.
 
-**Test.** Two marked ones in `follow-known-bugs.test.ts`.
+**Not chosen.** Awaiting each handler. A 300 ms animation would then fall behind ten edits a second without end.
+
+**Test.** `delivery.test.ts`. In the tester's two cases the page is now `live` and wrong for 1.2 s and 0.3 s, and then reloads.
+
+**Cost.** A handler that awaits may have the board hashed twice for an event. One that applies its event after awaiting has events held for its own duration, about once a second on a busy board. After 2 s of that the page says `catching_up`, and past 8 MiB it reloads. A handler that has not applied its event within 11 s causes a reload.

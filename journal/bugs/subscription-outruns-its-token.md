@@ -1,4 +1,4 @@
-# `useSubscription` ends as `forbidden` if its token and topic change together (open)
+# `useSubscription` ends as `forbidden` if its token and topic change together
 
 **Found by** a model that was testing the clients and the outbox on real processes.
 
@@ -10,6 +10,10 @@
 
 **Control.** If the token changes a second earlier, the hook is `live`.
 
-**Fix.** None has been tried.
+**Fix.** A `forbidden` answer is not final if the application has asked for a newer token than the request had. The channel waits until that token has been sent, or has failed, and asks again. That also covers `subscribe` beside `renewToken()` with a slow token function.
 
-**Test.** A marked one in `react-known-bugs.test.ts`.
+**Not chosen.** Sending `auth` without the microtask. A child's effects run before its parent's, so `subscribe` could still go first.
+
+**Test.** One in `react-changes.test.ts`.
+
+**Cost.** A true refusal that meets a renewal comes one renewal and one round trip later.

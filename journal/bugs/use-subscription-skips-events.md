@@ -1,4 +1,4 @@
-# `useSubscription` skips or repeats events while it stays mounted (open)
+# `useSubscription` skips or repeats events while it stays mounted
 
 **Found by** a model that was testing the clients and the outbox on real processes.
 
@@ -10,6 +10,10 @@
 
 **Control.** Going straight from one token to the next skips and repeats nothing.
 
-**Fix.** None has been tried.
+**Fix.** The hook remembers its last subscription, and the next one goes on from that cursor if the topic and the user are the same. If the cursor has expired meanwhile, `onReset` says so. The list `events` must start `last` back wherever the callbacks go on from, so it then gets a subscription of its own, on the same stream.
 
-**Test.** Two marked ones in `react-known-bugs.test.ts`, for `token` and `last`.
+**Not chosen.** Calling `onReset` at each change is honest, but reloads for nothing. Keeping the place across users would withhold the `last` events from the next user's `onEvent`.
+
+**Test.** Two in `react-changes.test.ts`, for `token` and `last`. The tester's three cases now skip and repeat nothing.
+
+**Cost.** A hook that was without a client for long replays all that it missed.

@@ -57,6 +57,7 @@ export class Channel {
   #aheadTimer: ReturnType<typeof setTimeout> | undefined;
   /** Those that had been ahead for too long when the stream was asked for. */
   #suspects: Subscriber[] = [];
+  #newerToken: ReturnType<Connection['noteToken']> | undefined;
   #failures = 0;
   /** The latest answer was `not_ready`. */
   #isUnserved = false;
@@ -203,6 +204,7 @@ export class Channel {
     this.#last = Math.max(...candidates.map(({ wantsLast }) => wantsLast));
     this.#cursor = this.#last ? undefined : placed.sort((a, b) => a.seq - b.seq)[0]?.cursor;
     this.#phase = 'asked';
+    this.#newerToken = this.#host.connection.noteToken();
     this.#host.connection.send({
       type: 'subscribe',
       topic: this.#topic,
@@ -254,6 +256,12 @@ export class Channel {
       this.#retryTimer = setTimeout(() => this.restart(), reconnectMs(this.#failures++));
       if (error.limit && this.#failures === 1) this.#host.report(error);
       this.settle();
+      return;
+    }
+    const renewal = error.code === 'forbidden' && this.#phase === 'asked' && this.#newerToken?.();
+    if (renewal) {
+      this.#phase = 'backing_off';
+      void renewal.then(() => this.#phase === 'backing_off' && this.restart());
       return;
     }
     const ended = this.#atCursor();

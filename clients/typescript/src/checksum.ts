@@ -3,6 +3,8 @@ import { md5 } from './md5.ts';
 /** What the manual's SQL function `board_checksum` gives for this board. */
 export const checksum = (board: unknown): string => md5(spell(board, 0, ''));
 
+const checksumIn = (data: unknown) => (data as { checksum?: unknown } | null)?.checksum;
+
 /** Compares what a page shows with the checksums that its backend sends. */
 export class Checksums {
   readonly #shown: (() => unknown) | undefined;
@@ -19,7 +21,12 @@ export class Checksums {
 
   /** Code that forgets the checksum may forget more, so an event with none fails. */
   acceptsEvent(data: unknown): boolean {
-    return this.#matches((data as { checksum?: unknown } | null)?.checksum);
+    return this.#matches(checksumIn(data));
+  }
+
+  /** Whether any board could fail to match this event. */
+  judges(data: unknown): boolean {
+    return Boolean(this.#shown) && this.#isOn && checksumIn(data) !== null;
   }
 
   #matches(expected: unknown): boolean {

@@ -79,6 +79,9 @@ export class Connection {
   /** The newest, which the socket has been sent if it is open. */
   #token: string | undefined;
   #renewal: Promise<void> | undefined;
+  #renewed: Promise<void> = Promise.resolve();
+  #renewalsAsked = 0;
+  #renewalsDone = 0;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #heartbeatS = VISIBLE_HEARTBEAT_S;
   /** When it dialled, or sent its first token. */
@@ -148,7 +151,19 @@ export class Connection {
       this.#renewal = undefined;
       if (this.#state !== 'closed') this.#sendToken(await this.#tokens.renew());
     });
+    const done = () => void this.#renewalsDone++;
+    this.#renewalsAsked++;
+    this.#renewed = this.#renewal.then(done, done);
     return this.#renewal;
+  }
+
+  /**
+   * Call it as a request is sent. If the application has asked for a newer token than that request
+   * had, the result gives a promise that ends once the token has been sent, or has failed.
+   */
+  noteToken(): () => Promise<void> | undefined {
+    const done = this.#renewalsDone;
+    return () => (this.#renewalsAsked > done ? this.#renewed : undefined);
   }
 
   close(): void {

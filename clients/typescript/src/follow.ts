@@ -2,6 +2,7 @@ import { backoffMs, reconnectMs, STABLE_MS } from './backoff.ts';
 import { Checksums } from './checksum.ts';
 import { type Moment, now, steadyMs } from './clock.ts';
 import type { Connection } from './connection.ts';
+import { Delivery } from './delivery.ts';
 import { LanternError, notify } from './error.ts';
 import { type Generation, Heartbeats } from './heartbeat.ts';
 import { Landmark } from './landmark.ts';
@@ -94,6 +95,7 @@ export class Follower {
   readonly #loader: Loader;
   readonly #checksums: Checksums;
   #subscription: Subscription | undefined;
+  #delivery: Delivery | undefined;
   #heartbeats: Heartbeats | undefined;
   #landmark: Landmark | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -106,7 +108,6 @@ export class Follower {
   #ahead: { readonly epoch: string; readonly seq: number } | undefined;
   /** The last snapshot's generation, while none has had the board since its topic was empty. */
   #lastEmpty: Generation | undefined;
-  #lastEvent: LanternEvent | undefined;
   #failures = 0;
   #refusals = 0;
   #isRefused = false;
@@ -227,13 +228,15 @@ export class Follower {
       this.#timer = setTimeout(() => this.#startOver(), forMs);
       changed();
     };
-    const step = this.#step;
     let boardState: TopicState = 'catching_up';
     const changed = () => {
-      const caughtUp = isInDoubt ? 'catching_up' : (this.#heartbeats?.state ?? 'live');
+      const caughtUp =
+        isInDoubt || delivery.isBehind ? 'catching_up' : (this.#heartbeats?.state ?? 'live');
       this.#show(boardState === 'live' ? caughtUp : boardState);
       if (this.#heartbeats) this.#showLag(this.#heartbeats.lagMs);
     };
+    const delivery = this.#newDelivery(changed);
+    this.#delivery = delivery;
     this.#loadedAtMs = steadyMs();
     this.cursor = cursorAt(seq);
     this.#subscription = this.#host.subscribe(this.#topic, {
@@ -247,9 +250,10 @@ export class Follower {
         }
         if (mayLag) doubt(RECHECK_NEW_BOARD_AFTER_MS);
         else if (needsSnapshot) this.#startOver();
-        if (step === this.#step) this.#deliver(event);
+        delivery.push(event);
       },
-      onCaughtUp: this.#options.onCaughtUp,
+      onCaughtUp: (position) =>
+        delivery.afterHeld(() => notify(this.#options.onCaughtUp, position)),
       onState: (state) => {
         boardState = state;
         changed();
@@ -301,31 +305,20 @@ export class Follower {
     return earlier?.epoch === this.#ahead.epoch && seq > earlier.seq;
   }
 
-  /** What the handler throws still surfaces, as from any callback. */
-  #deliver(event: LanternEvent): void {
-    const step = this.#step;
-    const lost = (error: unknown) => {
-      if (step === this.#step) this.#startOver();
-      throw error;
-    };
-    const verify = () => {
-      // A handler that awaits may finish after later events have come. The last one speaks for all.
-      const last = this.#lastEvent ?? event;
-      if (step !== this.#step || (last !== event && this.#surface.hasHandlers)) return;
-      if (this.#checksums.acceptsEvent(last.data)) return;
-      this.#startOver();
-      const message = `${this.#topic}: the board does not match the checksum of event ${last.seq}`;
-      this.#host.report(new LanternError('bad_checksum', message));
-    };
-    this.cursor = event.cursor;
-    this.#lastEvent = event;
-    try {
-      const handled = this.#surface.handle(() => this.#options.onEvent(event));
-      if (handled) handled.then(verify).catch(lost);
-      else verify();
-    } catch (error) {
-      lost(error);
-    }
+  #newDelivery(changed: () => void): Delivery {
+    return new Delivery(this.#surface, this.#checksums, {
+      handle: (event) => {
+        this.cursor = event.cursor;
+        return this.#options.onEvent(event);
+      },
+      differs: ({ seq }) => {
+        this.#startOver();
+        const message = `${this.#topic}: the board does not match the checksum of event ${seq}`;
+        this.#host.report(new LanternError('bad_checksum', message));
+      },
+      lost: () => this.#startOver(),
+      changed,
+    });
   }
 
   #reset(reset: Reset, waitMs: number): void {
@@ -371,6 +364,7 @@ export class Follower {
     this.#isRefused = false;
     clearTimeout(this.#timer);
     this.#subscription?.close();
+    this.#delivery?.close();
     this.#heartbeats?.close();
     this.#heartbeats = undefined;
     return ++this.#step;

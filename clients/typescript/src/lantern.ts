@@ -46,6 +46,8 @@ export class Lantern {
   readonly #watchHost: Host;
   /** A connection has one stream of a topic, so this one watches those that are also subscribed. */
   #second: Lantern | undefined;
+  /** The one that the application holds. It has the `error` before any subscription closes. */
+  #first: Lantern = this;
   /** For the `homes` that have been used. */
   readonly #abroad = new Map<string, Lantern>();
   readonly #followers = new Set<Follower>();
@@ -70,7 +72,7 @@ export class Lantern {
         for (const watch of this.#watches.values()) watch.pauseOrResume();
       },
       error: this.#report,
-      signedOut: (error) => this.#signOut(error),
+      signedOut: (error) => this.#first.#signOut(error),
     });
     this.#host = {
       connection,
@@ -179,13 +181,13 @@ export class Lantern {
   }
 
   #another(changes: Partial<LanternOptions>): Lantern {
-    const client: Lantern = new Lantern({
+    const client = new Lantern({
       ...this.#options,
       homes: undefined,
       onState: undefined,
-      onError: (error) => (client.error ? this.#signOut(error) : this.#report(error)),
       ...changes,
     });
+    client.#first = this.#first;
     return client;
   }
 

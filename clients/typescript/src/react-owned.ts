@@ -3,6 +3,9 @@ import type { LanternError } from './error.ts';
 import type { Lantern } from './lantern.ts';
 import type { TopicState } from './subscription.ts';
 
+/** Whose each of `useLantern`'s clients is. */
+export const users = new WeakMap<Lantern, string>();
+
 /** What every view shows once its client's user is signed out. */
 export function signedOut(lantern: Lantern | undefined): {
   status?: TopicState;

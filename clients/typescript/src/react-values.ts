@@ -1,8 +1,9 @@
+import { useRef } from 'react';
 import type { LanternError } from './error.ts';
 import type { NoValueReason } from './frames.ts';
 import type { Lantern } from './lantern.ts';
-import { signedOut, useLatest, useOwned } from './react-owned.ts';
-import type { LanternEvent, Reset, TopicState } from './subscription.ts';
+import { signedOut, useLatest, useOwned, users } from './react-owned.ts';
+import type { LanternEvent, Reset, Subscription, TopicState } from './subscription.ts';
 import type { WatchOptions } from './watch.ts';
 
 interface View {
@@ -55,7 +56,10 @@ export function useValue<T = unknown>(
   );
 }
 
-/** A topic's events while it is mounted, for a chart or a list that needs no snapshot. */
+/**
+ * A topic's events while it is mounted, for a chart or a list that needs no snapshot. It keeps its
+ * place until the user or the topic changes, however often it has to subscribe again.
+ */
 export function useSubscription<T = unknown>(
   lantern: Lantern | undefined,
   topic: string,
@@ -65,29 +69,52 @@ export function useSubscription<T = unknown>(
     throw new TypeError('useSubscription needs onReset beside onEvent, to hear of missed events');
   }
   const latest = useLatest(options);
+  const place = useRef<{ user?: string; subscription: Subscription }>(undefined);
   const { last } = options;
   return useView<Omit<EventsView<T>, keyof View>>(
     lantern,
     [topic, last],
     NO_EVENTS,
     (client, show, callbacks) => {
+      const [user, earlier] = [users.get(client), place.current];
+      const isSame = earlier?.user === user && earlier?.subscription.topic === topic;
+      const cursor = isSame && latest.current.onEvent ? earlier.subscription.cursor : undefined;
       let events: LanternEvent<T>[] = [];
-      return client.subscribe<T>(topic, {
+      const list = {
+        last,
+        onEvent(event: LanternEvent<T>) {
+          if (!last) return;
+          events = [...events, event].slice(-last);
+          show({ events });
+        },
+        onReset() {
+          events = [];
+          show({ events });
+        },
+      };
+      const subscription = client.subscribe<T>(topic, {
         ...callbacks,
+        cursor,
         last,
         onEvent(event) {
-          if (last) {
-            events = [...events, event].slice(-last);
-            show({ events });
-          }
+          if (!ownList) list.onEvent(event);
           latest.current.onEvent?.(event);
         },
         onReset(reset) {
-          events = [];
-          show({ events });
+          if (!ownList) list.onReset();
           latest.current.onReset?.(reset);
         },
       });
+      place.current = { user, subscription };
+      // The list starts `last` back, wherever the callbacks go on from.
+      const ownList: Subscription | undefined =
+        cursor && last ? client.subscribe<T>(topic, { ...list, onError() {} }) : undefined;
+      return {
+        close() {
+          subscription.close();
+          ownList?.close();
+        },
+      };
     },
   );
 }

@@ -5,7 +5,7 @@ import type { LanternError } from './error.ts';
 import { followInGroup } from './groups.ts';
 import { Lantern, type LanternOptions } from './lantern.ts';
 import type { Member, Membership } from './presence.ts';
-import { signedOut, useLatest, useOwned } from './react-owned.ts';
+import { signedOut, useLatest, useOwned, users } from './react-owned.ts';
 import { check, checkTopic, type Snapshot } from './snapshot.ts';
 import type { LanternEvent, Position, Reset, TopicState } from './subscription.ts';
 import { type GivenToken, UserTokens } from './user-tokens.ts';
@@ -94,6 +94,7 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
       onStatus: (status) => latest.current.onStatus?.(status),
       onError: (error) => (latest.current.onError ?? console.warn)(error),
     });
+    users.set(client, String(user));
     show(client);
     return client;
   });

@@ -1,11 +1,10 @@
 // Bugs of `follow` that are still open.
 
-import { deepEqual, equal, ok } from 'node:assert/strict';
+import { deepEqual, equal } from 'node:assert/strict';
 import { test } from 'node:test';
-import { checksum } from '../src/checksum.ts';
 import type { Lantern, Snapshot } from '../src/index.ts';
 import { served } from './fake-replica.ts';
-import { range, TOPIC } from './fakes.ts';
+import { TOPIC } from './fakes.ts';
 
 function open(lantern: Lantern, backend: () => Snapshot & { text: string }) {
   const page = { text: '', state: '' };
@@ -54,37 +53,3 @@ test('no page stays live on a cached snapshot of a lost history that has no curs
     [],
   );
 });
-
-for (const [what, later] of [
-  ['ten edits a second follow it', range(300).map(() => checksum('right'))],
-  ['an edit with a null checksum follows it', [null]],
-] as const) {
-  test(`a handler that awaits does not hide a wrong event, if ${what}`, {
-    todo: 'known bug busy-board-is-never-checked',
-  }, async (t) => {
-    const { lantern, replica, seen, run, runUntil } = served(t, 'passed');
-    const page = { text: '', state: '' };
-    lantern.follow<{ text?: string }>(TOPIC, {
-      load() {
-        const seq = replica.topic(TOPIC).head;
-        page.text = seq === 0 ? 'first' : 'right';
-        return { seq, checksum: checksum(page.text) };
-      },
-      async onEvent({ data }) {
-        page.text = data.text ?? page.text;
-        await new Promise((animated) => setTimeout(animated, 300));
-      },
-      checksumOf: () => page.text,
-      onState: (state) => Object.assign(page, { state }),
-    });
-    await runUntil('it is live', () => page.state === 'live');
-    replica.publish(TOPIC, { text: 'wrong', checksum: checksum('right') });
-    for (const checksum of later) {
-      await run(100);
-      replica.publish(TOPIC, { checksum });
-    }
-    if (later.length === 1) await run(30_000);
-    ok(page.state !== 'live' || page.text === 'right', JSON.stringify(page));
-    deepEqual(seen, ['bad_checksum']);
-  });
-}

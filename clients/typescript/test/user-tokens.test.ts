@@ -40,3 +40,24 @@ test('an answer of another shape is an error that says what to pass', () => {
   ];
   for (const answer of wrong) throws(() => ann(answer as UserToken), /\{user, jwt\}/);
 });
+
+test("a pair is refused if its jwt's sub names an earlier user, whoever stands beside it", () => {
+  const { signIn } = page();
+  signIn('ann')(jwt('ann'));
+  throws(() => signIn('bob')({ user: 'bob', jwt: `${jwt('ann')}2` }), /names another user/);
+});
+
+test('and if it names the next user, whose token it then still is', () => {
+  const { signIn } = page();
+  const ann = signIn('ann');
+  ann({ user: 'ann', jwt: jwt('ann') });
+  throws(() => ann({ user: 'ann', jwt: jwt('bob') }), /names another user/);
+  equal(signIn('bob')({ user: 'bob', jwt: jwt('bob') }), jwt('bob'));
+});
+
+test("a page that has just loaded does not use Ann's stored jwt beside Bob's id", {
+  todo: 'known bug pair-hides-another-users-token',
+}, () => {
+  page().signIn('ann')({ user: 'ann', jwt: jwt('ann') });
+  throws(() => page().signIn('bob')({ user: 'bob', jwt: jwt('ann') }));
+});

@@ -1,4 +1,4 @@
-// Bugs of the React hooks that are still open, in Chromium.
+// Hooks that stay mounted while their client, token or options change, in Chromium.
 
 import { deepEqual, equal } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
@@ -28,11 +28,12 @@ async function mountFeed(t: TestContext, topic: string) {
       window.change = (part) => flushSync(() => set({ ...options, ...part }));
       const { topic, last, token } = options;
       const lantern = useLantern({ addresses: options.addresses ?? addresses, user: 'ann', token: token ?? undefined });
-      const { status, error } = useSubscription(lantern, topic, {
+      const { status, error, events } = useSubscription(lantern, topic, {
         last,
         onEvent: ({ seq }) => seen.push(seq),
         onReset: () => seen.push('reset'),
       });
+      window.listed = events.map(({ seq }) => seq).join();
       useEffect(() => {
         for (const end = Date.now() + 300; Date.now() < end; ); // Some other, slow effect.
       }, [topic]);
@@ -63,9 +64,7 @@ async function assertExact({ shows, publish, seen }: Feed) {
   deepEqual(events, [1, events.includes('reset') ? 'reset' : 2, 3]);
 }
 
-test('useSubscription skips nothing in silence while its token is being fetched again', {
-  todo: 'known bug use-subscription-skips-events',
-}, async (t) => {
+test('useSubscription skips nothing in silence while its token is being fetched again', async (t) => {
   const feed = await mountFeed(t, 'sydney/skipped');
   await feed.publish();
   await until('the first has come', async () => (await feed.seen()).length);
@@ -75,19 +74,16 @@ test('useSubscription skips nothing in silence while its token is being fetched 
   await assertExact(feed);
 });
 
-test('and repeats nothing when `last` changes', {
-  todo: 'known bug use-subscription-skips-events',
-}, async (t) => {
+test('and repeats nothing when `last` changes', async (t) => {
   const feed = await mountFeed(t, 'sydney/repeated');
   await Promise.all([feed.publish(), feed.publish()]);
   await until('both have come', async () => (await feed.seen()).includes(2));
   await feed.change({ last: 10 });
   await assertExact(feed);
+  await feed.page.waitForFunction('listed === "1,2,3"');
 });
 
-test('useSubscription follows a topic that changes in one render with its token', {
-  todo: 'known bug subscription-outruns-its-token',
-}, async (t) => {
+test('useSubscription follows a topic that changes in one render with its token', async (t) => {
   const { page, change } = await mountFeed(t, 'sydney/first');
   await change({ topic: 'sydney/second', token: tokenFor('sydney/second') });
   await page
@@ -97,9 +93,7 @@ test('useSubscription follows a topic that changes in one render with its token'
   equal(await page.innerText('p'), 'live');
 });
 
-test('a board on a second socket says that its user is signed out, if that socket hears first', {
-  todo: 'known bug second-socket-hides-signed-out',
-}, async (t) => {
+test('a board on a second socket says that its user is signed out, if that socket hears first', async (t) => {
   const { page, shows } = await render(
     t,
     cluster,
