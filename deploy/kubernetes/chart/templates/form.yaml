@@ -17,7 +17,7 @@ spec:
       containers:
         - {{ include "lantern.container" . | indent 10 | trim }}
           args: [form, --config=/keys/lantern.yaml, --region={{ .Release.Name }}, --timeout=20m]
-          # It signs a token with jwt.key. A cluster with public keys puts one in the secret instead.
+          # It signs a token with admin.key or jwt.key. A cluster with neither puts one in the secret.
           env:
             - name: LANTERN_TOKEN
               valueFrom:
@@ -35,7 +35,7 @@ spec:
             sources:
               - secret:
                   name: {{ include "lantern.keys" . }}
-                  items: [{key: jwt.key, path: jwt.key}]
+                  items: [{key: jwt.key, path: jwt.key}, {key: admin.key, path: admin.key}]
                   optional: true
               - configMap: {name: {{ .Release.Name }}}
         - {name: tmp, emptyDir: {}}

@@ -78,6 +78,12 @@ public final class Authority {
     return randomHex(32) + "\n";
   }
 
+  /** A key for {@code admin_key}, with its public half in place of a certificate. */
+  public static Issued newAdminKey() throws GeneralSecurityException, IOException {
+    KeyPair pair = newKeyPair();
+    return new Issued(pem(pair.getPublic()), pem(new JcaPKCS8Generator(pair.getPrivate(), null)));
+  }
+
   public static Issued create() throws GeneralSecurityException, IOException {
     KeyPair pair = newKeyPair();
     // A name of its own, so that a file can hold the old and the new authority during a rotation.

@@ -36,6 +36,13 @@ public final class Mint {
     return Optional.of(ofSecret(KeyBytes.read(secret.files().getLast()), auth.parties()));
   }
 
+  /** The same for an admin token, which the config may give a key of its own. */
+  public static Optional<Mint> forAdmins(Config.Auth auth) {
+    return auth.adminKey()
+        .map(it -> ofPrivateKey(it.privateHalf(), auth.parties()))
+        .or(() -> of(auth));
+  }
+
   static Mint ofSecret(KeyBytes secret, Config.Parties parties) {
     try {
       return new Mint(JWSAlgorithm.HS256, new MACSigner(secret.secret()), parties);

@@ -35,11 +35,7 @@ public final class Security implements AutoCloseable {
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("keys-", 0).daemon().factory());
 
   Security(Config config, Optional<ReplicaId> self, Clock clock) {
-    access =
-        config
-            .auth()
-            .<Access>map(auth -> new Tokens(tokenKeys(auth.keys(), clock), auth.parties(), clock))
-            .orElse(Access.OFF);
+    access = config.auth().<Access>map(auth -> tokens(auth, clock)).orElse(Access.OFF);
     clientTls = config.clientTls().map(this::followClientTls);
     replicas = config.replicas();
     peerTls = config.peerTls().map(tls -> followPeerTls(tls, self));
@@ -108,6 +104,12 @@ public final class Security implements AutoCloseable {
   @Override
   public void close() {
     refresher.shutdownNow();
+  }
+
+  private Tokens tokens(Config.Auth auth, Clock clock) {
+    var adminKeys =
+        auth.adminKey().map(it -> tokenKeys(new TokenKeys.PublicKeys(it.publicHalf()), clock));
+    return new Tokens(tokenKeys(auth.keys(), clock), adminKeys.orElse(null), auth.parties(), clock);
   }
 
   private KeySource<Verifiers> tokenKeys(TokenKeys keys, Clock clock) {

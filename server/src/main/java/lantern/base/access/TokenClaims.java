@@ -63,8 +63,14 @@ final class TokenClaims {
    * Leaves it to the caller to see whether the grant has expired.
    *
    * @param signed the token's header and payload. Its signature can be spelt in many ways
+   * @param mayBeAdmin the key that signed it may grant {@code admin}
    */
-  static Verdict judge(byte[] signed, Map<String, Object> claims, Parties parties, long nowMillis) {
+  static Verdict judge(
+      byte[] signed,
+      Map<String, Object> claims,
+      Parties parties,
+      boolean mayBeAdmin,
+      long nowMillis) {
     if (!parties.issuer().map(name -> name.equals(claims.get("iss"))).orElse(true)) {
       return new Refused("the token's iss is not exactly this cluster's auth.issuer");
     }
@@ -119,7 +125,7 @@ final class TokenClaims {
             patterns(rights.get("reset")),
             patterns(rights.get("presence")),
             info,
-            Boolean.TRUE.equals(rights.get("admin")),
+            mayBeAdmin && Boolean.TRUE.equals(rights.get("admin")),
             Boolean.TRUE.equals(rights.get("revoke")),
             millis(expiry),
             TokenNames.id(claims, issuedAt),

@@ -21,8 +21,8 @@ final class Tokens implements Access {
   private static final int REMEMBERED_SLOTS = 256;
   private static final int REMEMBERED_MAX_BYTES = 8192;
 
-  /** Holds only while {@code keys} are the current ones. */
-  private record Remembered(byte[] token, Verifiers keys, Accepted verdict) {}
+  /** Holds only while both sets of keys are the current ones. */
+  private record Remembered(byte[] token, Verifiers keys, Verifiers adminKeys, Accepted verdict) {}
 
   /** Puts its token back into the shared slots before each use. */
   private final class OfConnection implements Access {
@@ -51,13 +51,22 @@ final class Tokens implements Access {
   }
 
   private final KeySource<Verifiers> source;
+
+  /** If there are any, no other key's token is an admin's. */
+  private final @Nullable KeySource<Verifiers> adminKeys;
+
   private final Parties parties;
   private final Clock clock;
   private final AtomicReferenceArray<Remembered> remembered =
       new AtomicReferenceArray<>(REMEMBERED_SLOTS);
 
-  Tokens(KeySource<Verifiers> source, Parties parties, Clock clock) {
+  Tokens(
+      KeySource<Verifiers> source,
+      @Nullable KeySource<Verifiers> adminKeys,
+      Parties parties,
+      Clock clock) {
     this.source = source;
+    this.adminKeys = adminKeys;
     this.parties = parties;
     this.clock = clock;
   }
@@ -94,7 +103,8 @@ final class Tokens implements Access {
 
   private @Nullable Accepted known(int slot, byte[] token, Verifiers keys) {
     Remembered it = remembered.get(slot);
-    if (it == null || !it.keys().equals(keys)) return null;
+    if (it == null || !it.keys().equals(keys) || !it.adminKeys().equals(adminKeysOr(keys)))
+      return null;
     return MessageDigest.isEqual(token, it.token()) ? it.verdict() : null;
   }
 
@@ -103,24 +113,30 @@ final class Tokens implements Access {
     byte[] bytes = token.getBytes(UTF_8);
     int slot = slotOf(token);
     if (known(slot, bytes, keys) instanceof Accepted known) return known;
-    Verdict verdict = check(token, keys, nowMillis);
+    Verifiers ofAdmins = adminKeysOr(keys);
+    Verdict verdict = check(token, keys, ofAdmins, nowMillis);
     if (verdict instanceof Accepted accepted && bytes.length <= REMEMBERED_MAX_BYTES) {
-      remembered.set(slot, new Remembered(bytes, keys, accepted));
+      remembered.set(slot, new Remembered(bytes, keys, ofAdmins, accepted));
     }
     return verdict;
   }
 
-  private Verdict check(String token, Verifiers keys, long nowMillis) {
+  private Verifiers adminKeysOr(Verifiers keys) {
+    return adminKeys == null ? keys : adminKeys.get();
+  }
+
+  private Verdict check(String token, Verifiers keys, Verifiers ofAdmins, long nowMillis) {
     try {
       JWSObject parsed = JWSObject.parse(token);
-      if (!keys.signed(parsed)) {
+      boolean mayBeAdmin = ofAdmins.signed(parsed);
+      if (!mayBeAdmin && (ofAdmins.equals(keys) || !keys.signed(parsed))) {
         source.missedKey();
         return new Refused(keys.whyNotSigned(parsed.getHeader()));
       }
       Map<String, Object> claims = parsed.getPayload().toJSONObject();
       if (claims == null) return new Refused("the token's payload is not a JSON object");
       TokenNames.restoreDigits(claims, parsed.getPayload());
-      return TokenClaims.judge(parsed.getSigningInput(), claims, parties, nowMillis);
+      return TokenClaims.judge(parsed.getSigningInput(), claims, parties, mayBeAdmin, nowMillis);
     } catch (ParseException | JOSEException | IOException | RuntimeException e) {
       // The library throws unchecked exceptions for some malformed headers.
       return new Refused("the token is not a signed JWT: three base64url parts, joined by dots");

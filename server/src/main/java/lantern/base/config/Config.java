@@ -55,7 +55,10 @@ public record Config(
     }
   }
 
-  public record Auth(TokenKeys keys, Parties parties) {}
+  public record Auth(TokenKeys keys, Parties parties, Optional<AdminKey> adminKey) {}
+
+  /** The only key whose tokens may have {@code admin}. Only commands open its private half. */
+  public record AdminKey(KeyFile publicHalf, KeyFile privateHalf) {}
 
   /** Who must have made a token, and for whom. A claim is not checked if its setting is absent. */
   public record Parties(Optional<String> issuer, Optional<String> audience) {
@@ -168,7 +171,12 @@ public record Config(
             retention,
             maxHold,
             drain,
-            auth.map(on -> on.keys().getClass().getSimpleName() + " " + on.parties()),
+            auth.map(
+                on ->
+                    on.keys().getClass().getSimpleName()
+                        + " "
+                        + on.parties()
+                        + on.adminKey().map(_ -> " admin_key").orElse("")),
             clientTls.isPresent(),
             peerTls.isPresent(),
             allowedOrigins,

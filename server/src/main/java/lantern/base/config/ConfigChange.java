@@ -230,7 +230,8 @@ record ConfigChange(Config from, Config to) {
           case Config.TokenKeys.PublicKeys(var file) -> file.path();
           case Config.TokenKeys.Jwks(var url) -> url;
         };
-    return List.of(auth.keys().getClass(), keys, auth.parties());
+    var adminKey = auth.adminKey().map(it -> it.publicHalf().path());
+    return List.of(auth.keys().getClass(), keys, auth.parties(), adminKey);
   }
 
   private static Object meaningOf(Config.Identity identity) {

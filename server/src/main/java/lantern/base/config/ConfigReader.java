@@ -125,7 +125,8 @@ final class ConfigReader {
   }
 
   private static Auth auth(Setting auth) {
-    auth.allowOnly("hmac_secret_file", "public_key_file", "jwks_url", "issuer", "audience");
+    auth.allowOnly(
+        "hmac_secret_file", "public_key_file", "jwks_url", "issuer", "audience", "admin_key");
     List<TokenKeys> keys =
         Stream.of(
                 auth.find("hmac_secret_file").map(s -> new TokenKeys.HmacSecret(keyFile(s))),
@@ -149,7 +150,13 @@ final class ConfigReader {
     return new Auth(
         keys.getFirst(),
         new Config.Parties(
-            auth.find("issuer").map(Setting::text), auth.find("audience").map(Setting::text)));
+            auth.find("issuer").map(Setting::text), auth.find("audience").map(Setting::text)),
+        auth.find("admin_key").map(ConfigReader::adminKey));
+  }
+
+  private static Config.AdminKey adminKey(Setting key) {
+    key.allowOnly("public", "private");
+    return new Config.AdminKey(keyFile(key.get("public")), keyFile(key.get("private")));
   }
 
   private static Identity clientTls(Setting tls) {

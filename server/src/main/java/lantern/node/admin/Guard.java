@@ -81,7 +81,9 @@ public record Guard(Access access, Revoked revoked, Router router) implements Ht
         return AdminReply.error(401, "unauthorized", "needs a valid admin token: " + cause);
       }
       if (verdict instanceof Verdict.Accepted(Grant grant, _)) {
-        if (!grant.isAdmin()) return AdminReply.error(403, "forbidden", "the token lacks `admin`");
+        if (!grant.isAdmin())
+          return AdminReply.error(
+              403, "forbidden", "the token lacks `admin`, or auth.admin_key has not signed it");
         var objection = RevocationCheck.objection(revoked, grant.id(), exchange);
         if (objection.isPresent()) return objection.get();
       }

@@ -14,7 +14,7 @@ public final class Credentials {
   public static final String HELP = "With auth on, put a token in LANTERN_TOKEN.";
   static final String ADMIN_HELP =
       "With auth on, put an admin token in LANTERN_TOKEN, or run this where the config's"
-          + " hmac_secret_file can be read.";
+          + " admin_key, or else its hmac_secret_file, can be read.";
 
   /** It crosses the admin network in the clear, so it is worth little for long. */
   private static final Duration MINTED_LIFE = Duration.ofMinutes(5);
@@ -35,7 +35,7 @@ public final class Credentials {
 
   private static String mintAdmin(Config.Auth auth) {
     long expiry = Instant.now().plus(MINTED_LIFE).toEpochMilli();
-    return Mint.of(auth)
+    return Mint.forAdmins(auth)
         .orElseThrow(() -> new ConfigException("auth is on: put an admin token in LANTERN_TOKEN"))
         .token(new Grant(List.of(), List.of(), true, expiry));
   }

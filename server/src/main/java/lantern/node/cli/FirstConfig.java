@@ -20,7 +20,7 @@ final class FirstConfig {
       retention: 10m
       max_hold: 30m
       drain: 20s
-      auth: {hmac_secret_file: jwt.key}
+      auth: {hmac_secret_file: jwt.key, admin_key: {public: admin.pem, private: admin.key}}
       # Browsers do not trust this cluster's own authority. For them, replace these two files.
       client_tls: {cert: client-cert.pem, key: client-key.pem}
       peer_tls: {ca: ca.pem, cert: peer-cert.pem, key: peer-key.pem}

@@ -11,6 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import lantern.base.access.Authority;
 import lantern.base.access.PeerTls;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Parameters;
     name = "init",
     description = {
       "Write a secure config, with its keys and certificates.",
-      "DIR gets lantern.yaml, a token secret, a certificate authority, and for each replica a"
+      "DIR gets lantern.yaml, a token secret, an admin key, a certificate authority, and for each replica a"
           + " folder to copy to its machine. After an edit of DIR/lantern.yaml, run it again: it"
           + " brings those folders up to date, and keeps every key. All gateways share the folder"
           + " DIR/gateway, whose certificates cannot act for a replica."
@@ -74,6 +75,8 @@ final class InitCommand implements Callable<Void> {
     gatewayHosts.replaceAll(InitCommand::checkedHost);
     Config config = Files.exists(dir.resolve(CONFIG)) ? existingConfig() : newConfig();
     if (isYetToBeMade("jwt.key", config)) write(dir.resolve("jwt.key"), Authority.newSecret());
+    var adminKey = config.auth().flatMap(Config.Auth::adminKey);
+    if (adminKey.isPresent()) makeAdminKey(adminKey.get(), config);
     if (isYetToBeMade("ca.pem", config)
         && lacksPair(dir.resolve("ca.pem"), dir.resolve("ca.key"))) {
       write(Authority.create(), dir.resolve("ca.pem"), dir.resolve("ca.key"));
@@ -85,6 +88,7 @@ final class InitCommand implements Callable<Void> {
     List<KeyFolder> folders = folders(config);
     for (KeyFolder folder : folders) {
       copyTokenKeys(config, folder.name());
+      if (adminKey.isPresent()) copyIfOurs(adminKey.get().privateHalf(), folder.name());
       fillFolder(folder.name(), folder.peerName(), folder.clientHosts(), false, authority);
     }
     fillGatewayFolder(config, authority);
@@ -183,20 +187,39 @@ final class InitCommand implements Callable<Void> {
     fillFolder(GATEWAY_FOLDER, PeerTls.GATEWAY_NAME, hosts, !gatewayHosts.isEmpty(), authority);
   }
 
+  private void makeAdminKey(Config.AdminKey key, Config config)
+      throws IOException, GeneralSecurityException {
+    Path publicHalf = key.publicHalf().path();
+    Path privateHalf = key.privateHalf().path();
+    if (nameIn(publicHalf).filter(name -> isYetToBeMade(name.toString(), config)).isPresent()
+        && lacksPair(publicHalf, privateHalf)) {
+      write(Authority.newAdminKey(), publicHalf, privateHalf);
+    }
+  }
+
+  private void copyTokenKeys(Config config, String folder) throws IOException {
+    copyWithItsNext(Path.of("jwt.key"), folder);
+    if (!(config.auth().orElse(null) instanceof Config.Auth auth)) return;
+    switch (auth.keys()) {
+      case TokenKeys.HmacSecret secret -> copyIfOurs(secret.file(), folder);
+      case TokenKeys.PublicKeys keys -> copyIfOurs(keys.file(), folder);
+      case TokenKeys.Jwks _ -> {}
+    }
+    if (auth.adminKey().isPresent()) copyIfOurs(auth.adminKey().get().publicHalf(), folder);
+  }
+
   /**
    * One that the config names outside {@link #dir}, or that is not there, is the operator's job.
    */
-  private void copyTokenKeys(Config config, String folder) throws IOException {
-    copyWithItsNext(Path.of("jwt.key"), folder);
-    var named =
-        switch (config.auth().map(Config.Auth::keys).orElse(null)) {
-          case TokenKeys.HmacSecret secret -> secret.file().path();
-          case TokenKeys.PublicKeys keys -> keys.file().path();
-          case null, default -> null;
-        };
-    if (named == null || Files.notExists(named)) return;
-    Path name = dir.toAbsolutePath().normalize().relativize(named.toAbsolutePath().normalize());
-    if (!name.startsWith("..")) copyWithItsNext(name, folder);
+  private void copyIfOurs(KeyFile file, String folder) throws IOException {
+    if (Files.exists(file.path()) && nameIn(file.path()).orElse(null) instanceof Path name)
+      copyWithItsNext(name, folder);
+  }
+
+  /** Empty for one outside {@link #dir}. */
+  private Optional<Path> nameIn(Path file) {
+    Path name = dir.toAbsolutePath().normalize().relativize(file.toAbsolutePath().normalize());
+    return name.startsWith("..") ? Optional.empty() : Optional.of(name);
   }
 
   private void copyWithItsNext(Path name, String folder) throws IOException {

@@ -133,7 +133,7 @@ final class TokenCommand implements Runnable {
     if (privateKey != null) {
       return Mint.ofPrivateKey(new Config.KeyFile(privateKey, "--private-key"), auth.parties());
     }
-    return Mint.of(auth)
+    return (admin ? Mint.forAdmins(auth) : Mint.of(auth))
         .orElseThrow(() -> new ConfigException("the config has no secret: give --private-key"));
   }
 }
