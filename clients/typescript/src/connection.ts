@@ -76,6 +76,8 @@ export class Connection {
   #state: ConnectionState = 'connecting';
   #socket: Socket | undefined;
   #isOpen = false;
+  /** This socket has brought a frame. */
+  #isHeard = false;
   /** The newest, which the socket has been sent if it is open. */
   #token: string | undefined;
   #renewal: Promise<void> | undefined;
@@ -97,11 +99,14 @@ export class Connection {
       throw new TypeError('this runtime has no WebSocket: pass one, such as the "ws" package\'s');
     }
     this.#listener = listener;
-    this.#fallback = new Fallback(
-      this.#Socket,
-      () => this.#addresses.current,
-      () => this.#networkChanged(),
-    );
+    this.#fallback = new Fallback(this.#Socket, {
+      url: () => this.#addresses.current,
+      greeting: () =>
+        this.#token === undefined
+          ? { type: 'heartbeat', seconds: this.#heartbeatS }
+          : { type: 'auth', token: this.#token },
+      changed: () => this.#networkChanged(),
+    });
     const { signal } = this.#page;
     globalThis.addEventListener?.('online', () => this.#networkChanged(), { signal });
     globalThis.addEventListener?.(
@@ -186,13 +191,18 @@ export class Connection {
       if (this.#state === 'closed') return;
       this.#heartbeatS = this.#wantedHeartbeatS();
       const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1`;
-      const streams =
-        this.#fallback.isBlocked && new StreamSocket(baseOf(this.#addresses.current), token);
-      this.#attach(streams || new this.#Socket(url), token);
+      this.#attach(this.#fallback.isBlocked ? this.#streams(token) : new this.#Socket(url), token);
     } catch (error) {
       if (error instanceof LanternError) this.drop(error);
       else this.#failed(`${error}`); // Firefox throws if the page's policy forbids the socket.
     }
+  }
+
+  #streams(token: string | undefined): Socket {
+    return new StreamSocket(baseOf(this.#addresses.current), token, {
+      proven: (sentAt) => this.lease.prolong(sentAt),
+      isSurelyBlocked: () => this.#fallback.isSurelyBlocked,
+    });
   }
 
   #attach(socket: Socket, token: string | undefined): void {
@@ -203,7 +213,6 @@ export class Connection {
     socket.addEventListener('open', () => {
       if (socket !== this.#socket) return;
       this.#isOpen = true;
-      if (!this.#fallback.isBlocked) this.#fallback.stop();
       if (token !== undefined) this.#greetedAt = now();
       this.#sendToken(this.#token);
       const seal = [...this.#seals.values()].join();
@@ -233,7 +242,7 @@ export class Connection {
   /** One failure is routine. From the second in a row, each address's is explained once. */
   #failed(detail?: string, explain = this.#state === 'connected' ? null : this.#diagnose): void {
     const url = this.#addresses.current;
-    if (!this.#isOpen) this.#fallback.failedToOpen(detail === NO_ANSWER);
+    if (!this.#isHeard) this.#fallback.unanswered(detail === NO_ANSWER);
     this.drop();
     if (!explain || this.#failures < 2 || this.#explained.has(url)) return;
     this.#explained.add(url);
@@ -258,6 +267,8 @@ export class Connection {
       this.drop(new LanternError('protocol', 'the replica sent a frame that is not a JSON object'));
       return;
     }
+    if (!this.#isHeard && !this.#fallback.isBlocked) this.#fallback.stop();
+    this.#isHeard = true;
     if (this.#state === 'connected') {
       this.#watchdog.expect(this.#heartbeatS, frame.type === 'ping' ? frame.next_bytes : 0);
       if (frame.type === 'ping' && typeof frame.at_ms === 'number') this.lease.pinged(frame.at_ms);
@@ -323,7 +334,7 @@ export class Connection {
   #abandonSocket(code?: number): void {
     const socket = this.#socket;
     this.#socket = undefined;
-    this.#isOpen = false;
+    this.#isOpen = this.#isHeard = false;
     this.#watchdog.stop();
     this.lease.stop();
     socket?.close(code);

@@ -4,7 +4,7 @@ import { ageMs, type Moment, now, plus } from './clock.ts';
 const VISIBLE_RENEWAL_MS = 5_000;
 const HIDDEN_RENEWAL_MS = 25_000;
 /** A slower answer shows that the page is behind, so it renews nothing. */
-const PROMPT_MS = 2_000;
+export const PROMPT_MS = 2_000;
 /** No event tells a page that its machine has slept, so a visible one looks at the clock this often. */
 const LOOK_EVERY_MS = 1_000;
 /**
@@ -15,7 +15,7 @@ const ANSWERS_AFTER_LAPSE = 2;
 /** Clocks drift, so the replica's is believed for only this long after a round trip has set it. */
 const CLOCK_HOLDS_MS = 60_000;
 /** The replica's clock may run this much faster than the page's. */
-const DRIFT = 0.001;
+export const DRIFT = 0.001;
 
 interface Listener {
   /** Sends a request whose answer comes behind all the events that were sent before it. */
@@ -101,9 +101,14 @@ export class Lease {
     const age = ageMs(sentAt);
     // A ping from the future shows that a clock has leapt.
     if (age < 0) this.#firstPingMs = Number.NEGATIVE_INFINITY;
-    if (!this.#provenAt || !this.isHeld || sinceMs > CLOCK_HOLDS_MS * this.#clockShare) return;
-    if (age < 0 || age > PROMPT_MS || age >= ageMs(this.#provenAt)) return;
-    this.#provenAt = sentAt;
+    else if (age <= PROMPT_MS && sinceMs <= CLOCK_HOLDS_MS * this.#clockShare) this.prolong(sentAt);
+  }
+
+  /** The page has promptly handled all that was sent before this. */
+  prolong(sentAt: Moment): void {
+    if (!globalThis.document?.hidden) this.#share = 1;
+    if (this.#provenAt && this.isHeld && ageMs(sentAt) < ageMs(this.#provenAt))
+      this.#provenAt = sentAt;
   }
 
   /** Ends it now, for a page that is about to stop running. */

@@ -16,6 +16,7 @@ export interface Socket {
 /** The replica then knows that the client will not return, and takes it off rosters at once. */
 export const CLOSE_FOR_GOOD = 1000;
 export const CLOSE_TOO_LARGE = 1009;
+export const CLOSE_RESTARTING = 1012;
 export const CLOSE_BUSY = 1013;
 export const CLOSE_UNAUTHORIZED = 4401;
 /** Every `unsubscribe` is answered, and no subscription can have this name. */

@@ -313,10 +313,11 @@ test('an outage moves nobody to event streams, even if HTTP is back first', asyn
   fetch.mock.mockImplementation(async () => Response.json({ homes: ['lisbon'] }));
   for (let i = 0; i < 3; i++) (await dialled()).hangUp();
   const sockets = [await accepted(), await accepted()];
+  for (const socket of sockets) socket.say(PING);
   await pass(1_000);
   deepEqual(
     sockets.flatMap((socket) => socket.requests()),
-    [subscribe()],
+    [{ type: 'heartbeat', seconds: 2 }, subscribe()],
   );
   equal(sockets.filter(({ closed }) => closed).length, 1, 'the check has closed its socket');
 });

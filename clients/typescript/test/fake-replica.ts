@@ -60,10 +60,15 @@ class FakeReplica {
   lingerMs = 0;
   /** No WebSocket opens or fails before then. */
   holdsSocketsUntilMs = 0;
+  streamsAsked = 0;
   readonly #topics = new Map<string, Topic>();
   #sessions: Session[] = [];
 
   constructor(public sockets: SocketFate) {}
+
+  get openSessions(): number {
+    return this.#sessions.filter(({ closedAtMs }) => closedAtMs > Date.now()).length;
+  }
 
   topic(name: string): Topic {
     const topic = this.#topics.get(name) ?? {
@@ -123,18 +128,19 @@ class FakeReplica {
       );
       session.token = new Headers(headers).get('authorization')?.replace('Bearer ', '');
       signal?.addEventListener('abort', () => session.close());
-      this.#stream(session, searchParams);
+      if (!this.#stream(session, searchParams) && !signal?.aborted) body.close();
     };
     return new Response(new ReadableStream({ start }));
   }
 
-  /** One refused topic refuses the whole stream. */
-  #stream(session: Session, query: URLSearchParams): void {
+  /** One refused topic refuses the whole stream, which then ends. */
+  #stream(session: Session, query: URLSearchParams): boolean {
+    this.streamsAsked++;
     const watched = query.getAll('watch');
     const topics = [...query.getAll('topic'), ...watched];
     if (!topics.every((topic, ahead) => this.#admits(session, topic, ahead))) {
       session.tick();
-      return;
+      return false;
     }
     this.#sessions.push(session);
     const cursors = query.get('cursor')?.split(',') ?? [];
@@ -142,6 +148,7 @@ class FakeReplica {
       const type = watched.includes(topic) ? 'watch' : 'subscribe';
       this.#read(session, { type, topic, cursor: cursors[index], last: Number(query.get('last')) });
     }
+    return true;
   }
 
   #take(session: Session, request: Request): void {
@@ -161,7 +168,8 @@ class FakeReplica {
   #admits(session: Session, topic: string, ahead = 0): boolean {
     const held = this.#sessions.reduce((sum, { topics }) => sum + topics.size, ahead);
     const error = held >= this.maxTopics ? 'overloaded' : this.refusal(topic, session.token);
-    if (error) session.send({ type: 'error', topic, error, message: 'no' });
+    const limit = error === 'overloaded' ? 'token' : undefined;
+    if (error) session.send({ type: 'error', topic, error, limit, message: 'no' });
     return !error;
   }
 

@@ -5,11 +5,8 @@ import { type TestContext, test } from 'node:test';
 import { served } from './fake-replica.ts';
 import { TOPIC } from './fakes.ts';
 
-for (const [sockets, options] of [
-  ['ignored', {}],
-  ['mute', { todo: 'known bug mute-socket-never-falls-back' }],
-] as const) {
-  test(`an event arrives though every WebSocket is ${sockets}`, options, async (t) => {
+for (const sockets of ['ignored', 'mute'] as const) {
+  test(`an event arrives though every WebSocket is ${sockets}`, async (t) => {
     const { lantern, replica, handlers, seen, run } = served(t, sockets);
     replica.publish(TOPIC);
     lantern.subscribe(TOPIC, { ...handlers, cursor: 'e-0' });
@@ -38,15 +35,11 @@ test('an outage does not pass for blocked WebSockets', async (t) => {
   await (await afterOutage(t, 'down')).assertJoinsUnblocked();
 });
 
-test('nor does a server that refuses upgrades while it is not ready, as it does behind nginx', {
-  todo: 'known bug nginx-outage-passes-for-blocked-sockets',
-}, async (t) => {
+test('nor does a server that refuses upgrades while it is not ready, as it does behind nginx', async (t) => {
   await (await afterOutage(t, 'unready')).assertJoinsUnblocked();
 });
 
-test('nor a browser that holds WebSockets back after an outage, as Firefox does', {
-  todo: 'known bug firefox-outage-passes-for-blocked-sockets',
-}, async (t) => {
+test('nor a browser that holds WebSockets back after an outage, as Firefox does', async (t) => {
   const { replica, run, assertJoinsUnblocked } = await afterOutage(t, 'down');
   replica.holdsSocketsUntilMs = Date.now() + 60_000;
   await run(60_000);

@@ -1,7 +1,7 @@
 import { type Frame, parseFrame } from '../frames.ts';
 import { HIDDEN_HEARTBEAT_S, Watchdog } from '../watchdog.ts';
 
-interface Listener {
+export interface StreamListener {
   frame(frame: Frame, text: string): void;
   /** `isMute` if it timed out before its first frame. */
   ended(reason: string, isMute?: boolean): void;
@@ -16,7 +16,7 @@ export const bearer = (token?: string): Record<string, string> =>
  */
 export class EventStream {
   readonly #request = new AbortController();
-  readonly #listener: Listener;
+  readonly #listener: StreamListener;
   /** The connection notices sooner that all its streams are silent. This notices that one is. */
   readonly #watchdog = new Watchdog(
     () => this.#end('no answer', !this.#hasSpoken),
@@ -24,7 +24,7 @@ export class EventStream {
   );
   #hasSpoken = false;
 
-  constructor(url: string, token: string | undefined, listener: Listener) {
+  constructor(url: string, token: string | undefined, listener: StreamListener) {
     this.#listener = listener;
     this.#watchdog.start();
     this.#read(url, token).then(

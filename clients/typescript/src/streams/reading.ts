@@ -18,6 +18,10 @@ export class Reading {
   isAnswered = false;
   /** Its current stream has delivered all that the replica had as that began. */
   isCaughtUp = false;
+  /** What a stream that carried it last said of its home. */
+  status: Extract<Frame, { type: 'status' }> | undefined;
+  /** Its current stream is older than the last round trip that was asked for. */
+  predatesRoundTrip = false;
   #epoch = '';
   #head = 0;
 
@@ -29,6 +33,15 @@ export class Reading {
   get start(): string {
     const { request, cursor } = this;
     return request.type === 'subscribe' && cursor === undefined ? `last=${request.last ?? 0}` : '';
+  }
+
+  isOf(home: string): boolean {
+    return this.request.topic.startsWith(`${home}/`);
+  }
+
+  /** A new stream carries it. */
+  begin(): void {
+    this.isCaughtUp = this.predatesRoundTrip = false;
   }
 
   /** Follows a frame. Returns false if that only repeats an answer, on a new stream. */

@@ -1,7 +1,9 @@
+import { ageMs, type Moment, steadyMs } from '../clock.ts';
 import type { ErrorFrame, Frame, Request } from '../frames.ts';
 import { CLOSE_UNAUTHORIZED, NO_TOPIC, type Socket } from '../socket.ts';
-import { bearer, EventStream } from './event-stream.ts';
-import { grouped, queryOf, Reading } from './reading.ts';
+import { Carrier } from './carrier.ts';
+import { bearer } from './event-stream.ts';
+import { grouped, queryOf, Reading, TOPICS_PER_STREAM } from './reading.ts';
 
 const CLOSE_ABNORMAL = 1006;
 const TOPIC_ERRORS = new Set(['forbidden', 'wrong_region', 'unknown_home']);
@@ -9,38 +11,46 @@ const MUTE =
   'WebSockets are blocked, and an event stream stays silent. A proxy may be buffering it, or ' +
   'this browser may have used its six HTTP/1.1 connections to the host';
 
-interface Carrier {
-  readonly stream: EventStream;
-  readonly readings: readonly Reading[];
-  /** The homes that it last said were not `live`. */
-  readonly behind: Set<string>;
+/** A closed stream counts against the token's limit on topics until its proxy passes that on. */
+const LINGER_MS = 10_000;
+/** A browser has few connections, so new topics wait while this many streams are yet to be merged. */
+const MAX_SPARE_STREAMS = 2;
+
+interface Owner {
+  /** The page has promptly handled all that was sent before this, on every stream. */
+  proven(sentAt: Moment): void;
+  /** False while a WebSocket may yet open. */
+  isSurelyBlocked(): boolean;
 }
 
 /**
  * Speaks the WebSocket's protocol over event streams, so that the rest of the client is the same on
- * both. A stream takes no requests, so each request is met by opening the streams again from their
- * cursors. One bad topic gets a whole stream refused, so new topics go through a trial stream first.
+ * both. A stream takes no requests, so a request is met by opening the streams that it concerns again,
+ * from their cursors. No other stream is touched, and none while it is busy.
  */
 export class StreamSocket implements Socket {
   readonly #base: string;
+  readonly #owner: Owner;
   readonly #listeners = new Map<string, (event: never) => void>();
   readonly #greeting = new AbortController();
   readonly #readings = new Map<string, Reading>();
+  readonly #carriers = new Set<Carrier>();
   readonly #requests: Request[] = [];
-  readonly #idlePings: ReturnType<typeof setInterval>;
+  readonly #ticks = setInterval(() => this.#tick(), 1_000);
   #token: string | undefined;
   #heartbeatS = 0;
-  #carriers: Carrier[] = [];
-  #trial: Carrier | undefined;
+  /** Since when topics that were being served have been refused for the token's limit. */
+  #crowdedSinceMs = Number.NEGATIVE_INFINITY;
+  /** No stream is opened before the next tick. */
+  #isResting = false;
   #owesRoundTrip = false;
-  #hasRefusedJoin = false;
+  #join: 'none' | 'waiting' | 'explained' = 'none';
 
   /** `base` ends in `/v1/`. */
-  constructor(base: string, token: string | undefined) {
+  constructor(base: string, token: string | undefined, owner: Owner) {
     this.#base = base;
     this.#token = token;
-    // With no stream open, silence means nothing.
-    this.#idlePings = setInterval(() => this.#carriers[0] || this.#say({ type: 'ping' }), 1_000);
+    this.#owner = owner;
     this.#greet().catch((error) => this.#end(CLOSE_ABNORMAL, `${error}`));
   }
 
@@ -51,17 +61,16 @@ export class StreamSocket implements Socket {
   send(text: string): void {
     if (this.#requests.push(JSON.parse(text)) > 1) return;
     queueMicrotask(() => {
-      const changes = this.#requests.splice(0).filter((request) => this.#take(request));
-      if (changes.length > 0) this.#reopen();
-      this.#startTrial();
+      for (const request of this.#requests.splice(0)) this.#take(request);
+      this.#arrange();
     });
   }
 
   close(): void {
     this.#listeners.clear();
     this.#greeting.abort();
-    clearInterval(this.#idlePings);
-    for (const carrier of [...this.#carriers, this.#trial]) carrier?.stream.close();
+    clearInterval(this.#ticks);
+    for (const carrier of this.#carriers) this.#drop(carrier);
   }
 
   async #greet(): Promise<void> {
@@ -72,132 +81,203 @@ export class StreamSocket implements Socket {
     else this.#end(response.status === 401 ? CLOSE_UNAUTHORIZED : CLOSE_ABNORMAL, message);
   }
 
-  /** Returns whether the request needs the streams to be opened again. */
-  #take(request: Request): boolean {
-    switch (request.type) {
-      case 'subscribe':
-      case 'watch':
-        this.#readings.set(request.topic, new Reading(request));
-        return false;
-      case 'unsubscribe':
-        this.#readings.delete(request.topic);
-        if (request.topic === NO_TOPIC) this.#owesRoundTrip = true;
-        else this.#say({ type: 'unsubscribed', topic: request.topic });
-        return true;
-      case 'auth':
-        this.#token = request.token;
-        this.#say({ type: 'authed' });
-        return true;
-      case 'heartbeat':
-        this.#heartbeatS = request.seconds;
-        return true;
-      default:
-        if (!this.#hasRefusedJoin) this.#complain('presence needs WebSockets, which are blocked');
-        this.#hasRefusedJoin = true;
-        return false;
+  #tick(): void {
+    this.#isResting = false;
+    this.#arrange();
+    // Silence means nothing with no stream open. One that awaits a large frame times that itself.
+    const carriers = [...this.#carriers];
+    if (!carriers[0] || carriers.some((one) => one.awaitsLarge)) this.#say({ type: 'ping' });
+    if (this.#join === 'waiting' && this.#owner.isSurelyBlocked()) {
+      this.#join = 'explained';
+      this.#complain('presence needs WebSockets, which are blocked');
     }
   }
 
-  #reopen(): void {
-    for (const { stream } of this.#carriers) stream.close();
-    for (const reading of this.#readings.values()) reading.isCaughtUp = false;
-    const proven = this.#wanted().filter((one) => one.isProven && !this.#isOnTrial(one));
-    this.#carriers = grouped(proven).map((readings) => this.#open(readings));
+  #take(request: Request): void {
+    switch (request.type) {
+      case 'subscribe':
+      case 'watch':
+        this.#forget(request.topic);
+        this.#readings.set(request.topic, new Reading(request));
+        break;
+      case 'unsubscribe':
+        if (request.topic === NO_TOPIC) {
+          this.#owesRoundTrip = true;
+          for (const reading of this.#readings.values()) reading.predatesRoundTrip = true;
+          this.#outdateAll();
+        } else {
+          this.#forget(request.topic);
+          this.#say({ type: 'unsubscribed', topic: request.topic });
+        }
+        break;
+      case 'auth':
+        if (request.token !== this.#token) this.#outdateAll();
+        this.#token = request.token;
+        this.#say({ type: 'authed' });
+        break;
+      case 'heartbeat':
+        this.#heartbeatS = request.seconds;
+        this.#outdateAll();
+        break;
+      default:
+        if (this.#join === 'none') this.#join = 'waiting';
+    }
+  }
+
+  #outdateAll(): void {
+    for (const carrier of this.#carriers) carrier.isStale = true;
+  }
+
+  #forget(topic: string): void {
+    const reading = this.#readings.get(topic);
+    if (!reading) return;
+    this.#readings.delete(topic);
+    for (const carrier of this.#carriers) {
+      if (carrier.readings.delete(reading)) carrier.isStale = true;
+      if (carrier.readings.size === 0) this.#drop(carrier);
+    }
+    if (reading.status && reading.status.state !== 'live') this.#tellIfLive(reading.status.home);
+  }
+
+  /** Brings the streams as close to what is wanted as it can without closing a busy one. */
+  #arrange(): void {
+    if (this.#greeting.signal.aborted || this.#isResting) return;
+    const idle = [...this.#carriers].filter((one) => !one.isBusy);
+    for (const carrier of idle) if (carrier.isStale) this.#drop(carrier);
+    const proven = this.#uncarried().filter((one) => one.isProven);
+    const small = idle.filter((one) => !one.isStale && one.readings.size < TOPICS_PER_STREAM);
+    let groups = grouped(proven);
+    const merged = grouped([...small.flatMap((one) => [...one.readings]), ...proven]);
+    if (merged.length < small.length + groups.length) {
+      for (const carrier of small) this.#drop(carrier);
+      groups = merged;
+    }
+    for (const readings of groups) this.#open(readings);
+    this.#startTrial();
     this.#answerRoundTrip();
   }
 
   #startTrial(): void {
-    const trial = this.#trial;
-    if (trial?.readings.some((one) => !one.isProven && this.#isWanted(one))) return;
-    trial?.stream.close();
-    const unproven = this.#wanted().filter((one) => !one.isProven);
+    const unproven = this.#uncarried();
     const [first] = unproven;
-    const alike = unproven.filter(
-      (one) => one === first || (!first?.isSuspect && !one.isSuspect && one.start === first?.start),
-    );
-    const [readings] = grouped(alike);
-    this.#trial = readings && this.#open(readings);
-    if (trial) this.#reopen();
+    if (!first || [...this.#carriers].some((one) => one.isTrial)) return;
+    const needed = grouped([...this.#readings.values()].filter((one) => one.isProven)).length;
+    const busy = [...this.#carriers].filter((one) => one.isBusy).length;
+    if (Math.min(busy, this.#carriers.size - needed) >= MAX_SPARE_STREAMS) return;
+    const alike = first.isSuspect
+      ? [first]
+      : unproven.filter((one) => !one.isSuspect && one.start === first.start);
+    this.#open(grouped(alike)[0] as Reading[]);
   }
 
-  #open(readings: Reading[]): Carrier {
+  #uncarried(): Reading[] {
+    const carried = new Set([...this.#carriers].flatMap((one) => [...one.readings]));
+    return [...this.#readings.values()].filter((one) => !carried.has(one));
+  }
+
+  #open(readings: Reading[]): void {
     const query = `${queryOf(readings)}&heartbeat=${this.#heartbeatS}&clock=1&movable=1`;
-    const stream = new EventStream(`${this.#base}events?${query}`, this.#token, {
+    const carrier: Carrier = new Carrier(`${this.#base}events?${query}`, this.#token, readings, {
       frame: (frame, text) => this.#receive(carrier, frame, text),
       ended: (reason, isMute) => {
         if (isMute) this.#complain(MUTE);
-        this.#end(CLOSE_ABNORMAL, reason);
+        if (!carrier.wasRefused) return this.#end(CLOSE_ABNORMAL, reason);
+        this.#drop(carrier);
+        this.#arrange();
       },
     });
-    const carrier: Carrier = { stream, readings, behind: new Set() };
-    return carrier;
+    this.#carriers.add(carrier);
+  }
+
+  #drop(carrier: Carrier): void {
+    carrier.close();
+    this.#carriers.delete(carrier);
   }
 
   #receive(carrier: Carrier, frame: Frame, text: string): void {
-    const pass = () => this.#emit('message', { data: text });
-    if (frame.type === 'error') this.#refused(carrier, frame);
-    else if (frame.type === 'ping') {
-      // A ping's time vouches for all that was sent before it, which holds only within its stream.
-      const carriesAll = !this.#trial && this.#carriers.length === 1;
-      this.#say(carriesAll ? frame : { ...frame, at_ms: undefined });
+    let mayBeIdle = carrier.awaitsLarge;
+    carrier.awaitsLarge = frame.type === 'ping' && Boolean(frame.next_bytes);
+    if (frame.type === 'error') {
+      this.#refused(carrier, frame);
+      mayBeIdle = true;
+    } else if (frame.type === 'ping') {
+      if (frame.at_ms !== undefined) carrier.pinged(frame.at_ms);
+      this.#say({ ...frame, at_ms: undefined });
+      this.#prove();
     } else if (frame.type === 'status') {
-      carrier.behind[frame.state === 'live' ? 'delete' : 'add'](frame.home);
-      const isBehind = this.#carriers.some(({ behind }) => behind.has(frame.home));
-      if (frame.state !== 'live' || !isBehind) pass();
+      for (const reading of carrier.readings) if (reading.isOf(frame.home)) reading.status = frame;
+      if (frame.state === 'live') this.#tellIfLive(frame.home, frame);
+      else if ([...carrier.readings].some((one) => one.status === frame)) this.#say(frame);
     } else if ('topic' in frame) {
       const reading = this.#readings.get(frame.topic);
-      if (!reading || !carrier.readings.includes(reading)) return;
-      if (reading.note(frame)) pass();
-      if (carrier === this.#trial) this.#startTrial();
-      else this.#answerRoundTrip();
+      if (reading && carrier.readings.has(reading)) {
+        const wasCaughtUp = reading.isCaughtUp;
+        const wasProven = reading.isProven;
+        if (reading.note(frame)) this.#emit('message', { data: text });
+        mayBeIdle ||= (!wasCaughtUp && !carrier.isBusy) || (!wasProven && !carrier.isTrial);
+      }
     }
+    if (mayBeIdle) this.#arrange();
   }
 
-  /** A refusal ends its stream, and may not say which topic it is about. */
-  #refused(carrier: Carrier, frame: ErrorFrame): void {
-    if (frame.error === 'unauthorized') {
-      this.#end(CLOSE_UNAUTHORIZED, frame.message);
-      return;
-    }
-    const { readings } = carrier;
-    const culprit = readings.find(
-      (one) => readings.length === 1 || one.request.topic === frame.topic,
+  /** Streams may reach different replicas, so a home is `live` only if it is on all of them. */
+  #tellIfLive(home: string, latest?: Frame): void {
+    const statuses = [...this.#readings.values()].flatMap(({ status }) =>
+      status?.home === home ? status : [],
     );
-    if (!culprit && carrier !== this.#trial && !TOPIC_ERRORS.has(frame.error)) {
-      this.#end(CLOSE_ABNORMAL, frame.message); // Each topic would pass its trial, for ever.
-      return;
+    if (statuses[0] && statuses.every(({ state }) => state === 'live'))
+      this.#say(latest ?? statuses[0]);
+  }
+
+  #prove(): void {
+    if (this.#uncarried().some((one) => one.isAnswered)) return;
+    let oldest: Moment | undefined;
+    for (const { readings, provenAt } of this.#carriers) {
+      if (![...readings].some((one) => one.isAnswered)) continue;
+      if (!provenAt) return;
+      if (!oldest || ageMs(provenAt) > ageMs(oldest)) oldest = provenAt;
     }
-    if (!culprit)
-      for (const one of readings) Object.assign(one, { isProven: false, isSuspect: true });
-    else if (this.#isWanted(culprit)) {
-      this.#readings.delete(culprit.request.topic);
+    if (oldest) this.#owner.proven(oldest);
+  }
+
+  /** A refusal may end its stream, and may not say which topic it is about. */
+  #refused(carrier: Carrier, frame: ErrorFrame): void {
+    const readings = [...carrier.readings];
+    const culprit = readings.find(({ request }) =>
+      frame.topic === undefined
+        ? readings.length === 1 && !carrier.isStale
+        : request.topic === frame.topic,
+    );
+    if (carrier.token !== this.#token) this.#drop(carrier);
+    else if (frame.error === 'unauthorized') this.#end(CLOSE_UNAUTHORIZED, frame.message);
+    else if (frame.limit && !carrier.isTrial && this.#mayCrowdItself()) {
+      this.#drop(carrier);
+      this.#isResting = true;
+      this.#say({ type: 'ping' });
+    } else if (culprit || frame.topic !== undefined) {
+      carrier.wasRefused = true;
+      if (!culprit) return;
+      this.#forget(culprit.request.topic);
       this.#say({ ...frame, topic: culprit.request.topic });
-    }
-    carrier.stream.close();
-    if (carrier === this.#trial) this.#trial = undefined;
-    this.#reopen();
-    this.#startTrial();
+    } else if (carrier.isTrial || TOPIC_ERRORS.has(frame.error)) {
+      this.#drop(carrier);
+      for (const one of readings) Object.assign(one, { isProven: false, isSuspect: true });
+    } else this.#end(CLOSE_ABNORMAL, frame.message); // Each topic would pass its trial, for ever.
+  }
+
+  /** Each spell of patience is followed by one in which such refusals are believed. */
+  #mayCrowdItself(): boolean {
+    if (steadyMs() - this.#crowdedSinceMs >= 1.5 * LINGER_MS) this.#crowdedSinceMs = steadyMs();
+    return steadyMs() - this.#crowdedSinceMs < LINGER_MS;
   }
 
   /** The streams began after the request, so their heads cover all that was sent before it. */
   #answerRoundTrip(): void {
     if (!this.#owesRoundTrip) return;
-    const isBehind = (one: Reading) => one.isAnswered && (!one.isCaughtUp || this.#isOnTrial(one));
-    if (this.#wanted().some(isBehind)) return;
+    const isBehind = (one: Reading) => one.isAnswered && (one.predatesRoundTrip || !one.isCaughtUp);
+    if ([...this.#readings.values()].some(isBehind)) return;
     this.#owesRoundTrip = false;
     this.#say({ type: 'unsubscribed', topic: NO_TOPIC });
-  }
-
-  #wanted(): Reading[] {
-    return this.#greeting.signal.aborted ? [] : [...this.#readings.values()];
-  }
-
-  #isWanted(reading: Reading): boolean {
-    return this.#readings.get(reading.request.topic) === reading;
-  }
-
-  #isOnTrial(reading: Reading): boolean {
-    return this.#trial?.readings.includes(reading) ?? false;
   }
 
   #complain(message: string): void {
