@@ -14,6 +14,7 @@ import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.meter.Streak;
 import lantern.base.peer.Channel;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
@@ -83,6 +84,9 @@ final class Upgrade implements Endpoint {
   private long reviewAtNanos;
   private long orderedUntilNanos;
   private boolean isStopping;
+
+  /** Holds while every listed replica says that its trial is over. */
+  private final Streak allHaveTried = new Streak();
 
   /**
    * @param founded a level that every leader of this replica's home has known. A home that has
@@ -169,19 +173,34 @@ final class Upgrade implements Endpoint {
 
   private void rise(long nowNanos) {
     var own = own(nowNanos);
-    var agreed = ofAll(nowNanos < orderedUntilNanos ? Notice::runs : Notice::tried, own, nowNanos);
+    var agreed =
+        nowNanos < orderedUntilNanos
+            ? ofAll(Notice::runs, own, nowNanos - FRESH_NANOS)
+            : triedByAll(own, nowNanos);
     // A stray's floor must not shut out the older replicas that this one works with.
     levels.raiseFloor(agreed.max(ofAny(Notice::floor)).min(own.runs));
     levels.raiseFloor(inForceInMostOfARegion().min(newest));
-    levels.enter(ofAll(Notice::floor, own, nowNanos).max(ofAny(Notice::inForce)).min(own.floor));
+    levels.enter(
+        ofAll(Notice::floor, own, nowNanos - FRESH_NANOS)
+            .max(ofAny(Notice::inForce))
+            .min(own.floor));
   }
 
-  /** The highest level that every listed replica has just given. */
-  private FeatureLevel ofAll(Function<Notice, FeatureLevel> part, Notice own, long nowNanos) {
+  /** Each must say so again after the last has, or one that was just killed could not go back. */
+  private FeatureLevel triedByAll(Notice own, long nowNanos) {
+    var tried = ofAll(Notice::tried, own, nowNanos - FRESH_NANOS);
+    allHaveTried.note(levels.floor().isBelow(tried), nowNanos);
+    return isNew() || !allHaveTried.holds()
+        ? tried
+        : ofAll(Notice::tried, own, allHaveTried.sinceNanos());
+  }
+
+  /** The highest level that every listed replica has given since that time. */
+  private FeatureLevel ofAll(Function<Notice, FeatureLevel> part, Notice own, long sinceNanos) {
     var lowest = part.apply(own);
     for (var id : others) {
       if (!(heard.get(id) instanceof Heard(var notice, long atNanos))
-          || nowNanos - atNanos > FRESH_NANOS
+          || atNanos < sinceNanos
           || notice.listed != listed) return FeatureLevel.BASE;
       lowest = lowest.min(part.apply(notice));
     }
@@ -235,7 +254,7 @@ final class Upgrade implements Endpoint {
   }
 
   private long pollNanos(long nowNanos) {
-    if (nowNanos < orderedUntilNanos) return POLL_NANOS;
+    if (nowNanos < orderedUntilNanos || allHaveTried.holds()) return POLL_NANOS;
     return Math.max(POLL_NANOS, POLL_NANOS_PER_REPLICA * others.size());
   }
 

@@ -1,7 +1,5 @@
 package lantern.storage.disk;
 
-import static java.util.stream.Collectors.toUnmodifiableSet;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -31,10 +29,7 @@ public final class FolderTraces {
   public static Set<Region> homes(Path folder) throws IOException {
     if (Files.notExists(folder.resolve(LANES))) return Set.of();
     try (var files = Files.list(folder.resolve(LANES))) {
-      return files
-          .flatMap(it -> SegmentName.parse(it.getFileName().toString()).stream())
-          .map(SegmentName::home)
-          .collect(toUnmodifiableSet());
+      return Set.copyOf(SegmentName.homesIn(files.map(it -> it.getFileName().toString()).toList()));
     }
   }
 }

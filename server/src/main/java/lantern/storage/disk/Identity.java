@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -60,7 +60,7 @@ record Identity(int format, String cluster, String region, String replica, LaneC
     var counts = lanes;
     if (stored.isPresent()) {
       checkSameAs(stored.get());
-      if (holdsLogs) counts = reconciled(stored.get().lanes, volume.list(), topology);
+      if (holdsLogs) counts = reconciled(stored.get().lanes, volume, topology);
     } else if (holdsLogs) {
       throw refusal("it holds logs, but its identity files are missing or damaged");
     }
@@ -81,7 +81,10 @@ record Identity(int format, String cluster, String region, String replica, LaneC
   /** A copy that can be read goes last, so that a whole one exists at every moment. */
   void store(Volume volume) throws IOException {
     for (String file : isWhole(volume, FILES.getFirst()) ? FILES.reversed() : FILES) {
-      volume.write(file, 0, encode());
+      var bytes = encode();
+      int size = bytes.remaining();
+      volume.write(file, 0, bytes);
+      if (volume.size(file) > size) volume.truncate(file, size);
       volume.sync(file);
       volume.release(file);
       volume.syncNames();
@@ -108,20 +111,22 @@ record Identity(int format, String cluster, String region, String replica, LaneC
     }
   }
 
-  /** Its own home's entries may all be in the write-ahead log, so that home always counts. */
-  private LaneCounts reconciled(LaneCounts stored, Collection<String> files, Topology topology)
+  /** A count binds a folder once it has an entry of that home. */
+  private LaneCounts reconciled(LaneCounts stored, Volume volume, Topology topology)
       throws IOException {
     var exceptions = new HashMap<>(lanes.exceptions());
-    var held = files.stream().flatMap(it -> SegmentName.parse(it).stream()).map(SegmentName::home);
-    for (var home : Stream.concat(Stream.of(new Region(region)), held).distinct().toList()) {
+    var held = new LinkedHashSet<>(SegmentName.homesIn(volume.list()));
+    var own = new Region(region);
+    if (stored.of(own) != lanes.of(own) && WriteAheadLog.showsAnEntry(volume)) held.addFirst(own);
+    for (var home : held) {
       if (stored.of(home) == lanes.of(home)) continue;
       // A removed home's logs stay for a while, in case that was a mistake.
       exceptions.put(home, stored.of(home));
       if (!topology.has(home)) continue;
       throw new IOException(
           ("its `lanes` for %s is %d, and the config file's is %d. A home keeps the count that it"
-                  + " formed with. If %1$s formed with %2$d, mend the file. If it formed with %3$d or"
-                  + " not at all, this folder was first started with a wrong file, so empty it")
+                  + " formed with. If %1$s formed with %2$d, mend the file. If it formed with %3$d,"
+                  + " this folder was first started with a wrong file, so empty it")
               .formatted(home, stored.of(home), lanes.of(home)));
     }
     return new LaneCounts(lanes.usual(), exceptions);

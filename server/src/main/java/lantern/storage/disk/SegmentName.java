@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import lantern.base.cluster.LaneId;
@@ -40,5 +42,14 @@ record SegmentName(String lane, long generation, long firstPosition) {
 
   String mapFile() {
     return lane + "." + generation + "." + firstPosition + ".map";
+  }
+
+  /** The homes of which these files include a segment. */
+  static List<Region> homesIn(Collection<String> files) {
+    return files.stream()
+        .flatMap(it -> parse(it).stream())
+        .map(SegmentName::home)
+        .distinct()
+        .toList();
   }
 }

@@ -72,6 +72,18 @@ final class WriteAheadLog {
     token = isProven ? marker.token() : Marker.NO_TOKEN;
   }
 
+  /** Whether any whole frame of either file shows that a home lane has had an entry. */
+  static boolean showsAnEntry(Volume volume) throws IOException {
+    for (String name : FILES) {
+      ByteBuffer file = volume.readAll(name);
+      while (Envelope.open(file).orElse(null) instanceof ByteBuffer frame) {
+        frame.position(frame.position() + FRAME_HEADER_BYTES);
+        while (frame.hasRemaining()) if (WalRecord.decode(frame).lastPosition() > 0) return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether it held, on opening, every frame that was ever reported as synced. */
   boolean isProven() {
     return isProven;

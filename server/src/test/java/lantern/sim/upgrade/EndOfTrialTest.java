@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
-import lantern.KnownBug;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.sim.Machine;
@@ -26,7 +25,6 @@ class EndOfTrialTest {
   }
 
   @Test
-  @KnownBug("way-back-ends-early")
   void orIfOneWas() {
     assertTakenBack(ofSeconds(1));
   }

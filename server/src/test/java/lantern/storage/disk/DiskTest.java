@@ -148,15 +148,18 @@ class DiskTest {
   @Test
   void refusesAnotherCountOfLanesOnlyForHomesThatItHolds() throws Exception {
     var sydney = StoreRig.REMOTE.home();
-    open().close();
+    var entry =
+        Entry.NONE.next(
+            Entry.Kind.BATCH, new Entry.Stamp(new Epoch(1), 1, 0, 0, 0, 0), 0, new byte[1]);
+    try (Disk disk = open()) {
+      disk.log(new LaneId(StoreRig.HOME, 1)).append(entry);
+      disk.flush();
+    }
     assertRefused(
         "`lanes` for lisbon is 2, and the config file's is 4", "", SELF, with(StoreRig.HOME, 4));
 
     try (Disk disk = Disks.open(folder, "", SELF, with(sydney, 1), wakes::release)) {
-      disk.log(StoreRig.REMOTE)
-          .append(
-              Entry.NONE.next(
-                  Entry.Kind.BATCH, new Entry.Stamp(new Epoch(1), 1, 0, 0, 0, 0), 0, new byte[1]));
+      disk.log(StoreRig.REMOTE).append(entry);
       disk.log(StoreRig.REMOTE).commit(1);
       disk.flush();
     }

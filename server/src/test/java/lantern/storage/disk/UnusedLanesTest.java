@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Region;
@@ -26,7 +25,6 @@ class UnusedLanesTest {
   @TempDir private Path folder;
 
   @Test
-  @KnownBug("first-lanes-stick")
   void aFolderWithNoEntryTakesTheMendedCount() throws IOException {
     open(listing(LaneCounts.each(2), OWN)).close();
     assertDoesNotThrow(() -> open(listing(LaneCounts.UNSTATED, OWN)).close());
@@ -34,7 +32,6 @@ class UnusedLanesTest {
 
   /** Release 0.5.0 refuses an identity that gives any home a count of its own. */
   @Test
-  @KnownBug("way-back-ends-early")
   void aHomeThatCameAndWentLeavesTheFolderFitForTheOlderRelease() throws IOException {
     var alone = listing(LaneCounts.UNSTATED, OWN);
     var identity = folder.resolve("lanes").resolve(Identity.FILES.getFirst());
