@@ -1,13 +1,13 @@
-# A gateway forgets the evidence of a rollback before the home has judged it
+# A gateway dropped its evidence of a rollback
 
-This bug is open.
+**Found by** a model that was testing an earlier fix on real processes.
 
-**Found by** a model that was testing [the fix for a late gateway](late-gateway-is-no-witness.md) on real processes.
+**How it showed.** A gateway delivered an event and was cut off. The home went back to unmarked snapshots, and gave that number to another event. The gateway returned later than `retention`, or first reached a replica that was split off and then restarted. The epoch stayed, and its viewer skipped an event on 24 of 24 topics.
 
-**How it shows.** A gateway delivers events, and is cut off. The home goes back to unmarked block snapshots from before them, and passes the gateway's position. The gateway first returns to a replica that is split from its region, and that replica then restarts. The epoch never ends, so cursors of the lost events are accepted and name other events. A viewer that stayed connected says `live`, and skips an event. The same happens if the gateway returns later than `retention`.
+**Cause.** The replica moved the gateway to the end of the lane, and kept the old position only for as long as the link lasted. A position had no term, so once its entry had expired there was nothing to compare it with.
 
-**Cause,** by reading. The replica moves the gateway to its own end of the lane at once, and keeps the gateway's former position only in memory, until it hears a leader. It also drops a position that has expired.
+**Fix.** Positions now come with their term. The gateway itself keeps each one that it is moved from, and repeats it to the home through whichever replica it uses, in any region. [One judge](../one-judge-of-witnesses.md) holds it against the lineage, as it does a seal's entry.
 
-**Not built.** The gateway could keep its former position, and show it until a leader has judged it, as a client does with a seal.
+**Test.** `FaintEvidenceTest`, from `soDoesOneThatFirstReturnsToAReplicaWhichIsSplitOff` to `aGatewayOfAnotherRegionIsAWitnessToo`. In a quarter of the `rollbacks` seeds a gateway is now the only witness.
 
-**Test.** `FaintEvidenceTest.soDoesOneThatFirstReturnsToAReplicaWhichIsSplitOff`, which is marked.
+**Cost.** About 6 bytes in each position that a replica sends. A kept position is told about ten times in its first two minutes, and then once a minute. Processes of 0.6.0 skip both.

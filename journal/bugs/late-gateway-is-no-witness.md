@@ -6,6 +6,6 @@
 
 **The gateway was late, and followed no topic.** The home had by then passed the gateway's position. A replica moved a gateway with no topic straight to the end of the lane, so it never compared the entry that the gateway came with. Such a gateway now takes the next entry first, like any other. That costs at most one read from disk for each lane when a gateway attaches.
 
-**The home had changed its epoch since the snapshots.** This case is open, as `gateway-of-a-later-epoch-is-no-witness`. A replica passes on only a gateway's entry of the present epoch. The message that would carry another epoch's is also sent by strays, whose epochs must end nothing, so a fix needs a message of its own.
+**The home had changed its epoch since the snapshots.** This case was [fixed later](gateway-of-a-later-epoch-is-no-witness.md). A replica passes on only a gateway's entry of the present epoch. The message that would carry another epoch's is also sent by strays, whose epochs must end nothing, so a fix needs a message of its own.
 
-**Test.** `FaintEvidenceTest` has both, and the second is marked.
+**Test.** `FaintEvidenceTest` has both.

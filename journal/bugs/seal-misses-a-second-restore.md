@@ -1,13 +1,15 @@
-# A seal misses a rollback if the home has lost its history once before
+# A seal missed snapshots that followed a restore or a rebuild
 
-This bug is open.
+**Found by** a model that was testing seals on real processes.
 
-**Found by** a model that was testing restores on real processes.
+**How it showed.** A home was restored from marked snapshots, or rebuilt, and then went back to the same snapshots unmarked. A publisher had carried its seal throughout, and 24 of 24 lost cursors were still accepted.
 
-**How it shows.** A home is restored from marked snapshots, or rebuilt, and a publisher exchanges its seal for one of the new epoch. The home then goes back to unmarked snapshots of the old epoch, and gives its numbers out again. The seal does not end that epoch.
+**Cause.** Once the first attempt had ended the epoch, the publisher's seal was replaced. The new one said only that the old epoch had ended at the snapshot, or was signed with a key that the snapshots lack.
 
-**Cause,** by the finder's reading. After a restore, the seal says that the old epoch ended at the snapshot, which is also what a drill's seal says. After a rebuild, the seal is signed with a key that the snapshots lack, so it looks forged.
+**Fix.** A seal carries the seals of other epochs that it replaces, whole. Each is judged by its own signature when its epoch returns, so no forged seal gains anything.
 
-**Not built.** A seal could keep the lost entry, and the signature, of the seal that it replaced.
+**Options.** The home could keep the old entries and put them into every seal, which would make newcomers witnesses too. But a rebuilt home cannot tell old seals from forged ones, so any client could crowd the true ones out.
 
-**Test.** Two marked tests in `FaintEvidenceTest`, beside a control that passes.
+**Test.** `FaintEvidenceTest.aSealShowsSnapshotsThatAreRestoredASecondTime`, `orThatFollowARebuild` and `soDoesThatOfAPageWhichStayedThroughTheRebuild`. The `rollbacks` seeds now use snapshots twice.
+
+**Cost.** After a change of epoch, the seals of clients that were there before are about twice as long, within the same limit. A connection now keeps a reference to its last seal. 0.6.0 reads such a seal, and drops what it carries.

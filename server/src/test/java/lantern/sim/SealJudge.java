@@ -24,6 +24,7 @@ final class SealJudge {
   private final World world;
   private final Map<Long, Entry> written = new HashMap<>();
   private final Map<SealedEntry, Entry> committed = new HashMap<>();
+  private final Map<LaneId, Entry> latest = new HashMap<>();
 
   /** What has committed in each epoch, in any history. Epochs are in the order that they began. */
   private final Map<LaneId, SequencedMap<Epoch, List<Entry>>> epochs = new HashMap<>();
@@ -45,6 +46,7 @@ final class SealJudge {
     var fresh = historyOf(newest).takeWhile(it -> !committed.containsKey(nameOf(it))).toList();
     for (var entry : fresh.reversed()) {
       committed.put(nameOf(entry), entry);
+      latest.put(lane, entry);
       epochsOf(lane).computeIfAbsent(entry.epoch(), _ -> new ArrayList<>()).add(entry);
       // A recovery starts a term. The other judge knows whether it had cause for a new epoch.
       if (written.get(entry.previousChain()) instanceof Entry last
@@ -66,12 +68,21 @@ final class SealJudge {
                 "a witnessed rollback ends every lane's epoch"));
   }
 
+  /** Whether each lane's latest commit is in a history that has all of its own epoch. */
+  boolean areEpochsWhole() {
+    return latest.entrySet().stream().noneMatch(it -> hasLostAnEntry(it.getKey(), it.getValue()));
+  }
+
   /** The epoch has lost an entry, or has come back after a later one began. */
   private boolean hasCauseToEnd(LaneId lane, Entry last) {
+    return hasLostAnEntry(lane, last)
+        || epochsOf(lane).keySet().stream().dropWhile(it -> !it.equals(last.epoch())).count() > 2;
+  }
+
+  private boolean hasLostAnEntry(LaneId lane, Entry last) {
     var history = historyOf(last).map(Entry::epoch).toList();
     long kept = history.stream().filter(last.epoch()::equals).count();
-    return epochsOf(lane).get(last.epoch()).size() > kept
-        || epochsOf(lane).keySet().stream().dropWhile(it -> !it.equals(last.epoch())).count() > 2;
+    return epochsOf(lane).get(last.epoch()).size() > kept;
   }
 
   /**

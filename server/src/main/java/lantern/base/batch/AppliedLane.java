@@ -22,7 +22,7 @@ public interface AppliedLane {
    * @param expiredThrough events through this position have expired, or are lost
    * @param epochBeganByNanos no earlier than the start of that entry's epoch
    */
-  record Tip(LogId id, long expiredThrough, long epochBeganByNanos) {}
+  record Tip(LogId id, long term, long expiredThrough, long epochBeganByNanos) {}
 
   /** See {@link lantern.base.topic.Topics#fetch}. */
   boolean fetch(TopicDigest topic, Runnable then);

@@ -38,6 +38,7 @@ public final class Lane {
   private final LaneId id;
   private final LaneLog log;
   private final LaneIndex index;
+  private final Recollection recollection = new Recollection();
   private OptionalLong asOfNanos = OptionalLong.empty();
   private long asOfPosition;
   private long overdueExpiry;
@@ -358,6 +359,16 @@ public final class Lane {
     return drops;
   }
 
+  /** Where this process's earlier copies of another home's lane ended. */
+  public List<Testimony> testimonies() {
+    return recollection.all();
+  }
+
+  /** Those of them that its home should be told now. */
+  public List<Testimony> testimonyDue(long nowNanos) {
+    return drops == 0 ? List.of() : recollection.due(committed().epoch(), asOfNanos, nowNanos);
+  }
+
   /** Has the index apply some committed entries. Returns whether more can be applied at once. */
   public boolean apply() {
     if (!isKept()) return false;
@@ -453,6 +464,9 @@ public final class Lane {
   }
 
   private void dropLog() {
+    log.recent(log.committedThrough())
+        .filter(end -> end.position() > 0 && !isVoter())
+        .ifPresent(end -> recollection.add(new Testimony.Saw(end.logId(), end.term())));
     log.clear();
     drops++;
     unreadPosition = 0;

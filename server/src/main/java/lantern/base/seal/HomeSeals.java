@@ -3,7 +3,10 @@ package lantern.base.seal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Epoch;
@@ -21,6 +24,12 @@ public final class HomeSeals {
   /** A home seals a new entry of each lane every 2 s, and this pace seldom misses one. */
   private static final long ASK_EVERY_NANOS = MILLISECONDS.toNanos(800);
 
+  /** While seals wait, so may their holders' subscriptions. */
+  private static final long ASK_EARLY_NANOS = MILLISECONDS.toNanos(100);
+
+  /** In a row. Each question at the usual pace earns one, so a storm cannot even double that. */
+  private static final int MAX_EARLY_QUESTIONS = 20;
+
   private static final int REMEMBERED_TEXTS = 256;
 
   private final Region home;
@@ -34,11 +43,15 @@ public final class HomeSeals {
   /** Of cleared seals. A storm brings the same few, which then need no decoding. */
   private final NewestSet<String> clearedTexts = new NewestSet<>(REMEMBERED_TEXTS);
 
+  /** What is given for each cleared seal, so that all its holders share one. */
+  private final Map<Seal, Seal> replacements = new HashMap<>();
+
   private final WaitingSeals waiting = new WaitingSeals();
 
   private @Nullable Seal newest;
   private boolean isWanted;
-  private long askAtNanos = Long.MIN_VALUE;
+  private long askedAtNanos = Long.MIN_VALUE;
+  private int earlyQuestions;
 
   HomeSeals(Region home) {
     this.home = home;
@@ -52,16 +65,40 @@ public final class HomeSeals {
    */
   public synchronized Optional<Seal> exchange(@Nullable Seal shown, @Nullable Object holder) {
     isWanted = true;
-    if (shown == null || isCleared(shown)) return Optional.ofNullable(newest);
-    waiting.add(shown, holder == null ? shown : holder);
-    return Optional.empty();
+    if (shown == null) return Optional.ofNullable(newest);
+    if (replacements.get(shown) instanceof Seal known) return Optional.of(known);
+    if (firstUnclearedPart(shown) instanceof Seal part) {
+      waiting.add(part, holder == null ? part : holder);
+      return Optional.empty();
+    }
+    if (newest == null) return Optional.empty();
+    if (replacements.size() == REMEMBERED_TEXTS) replacements.clear();
+    return Optional.of(replacements.computeIfAbsent(shown, newest::replacing));
+  }
+
+  /** A part that is only carried needs no verdict until an epoch that it could end comes back. */
+  private @Nullable Seal firstUnclearedPart(Seal seal) {
+    var parts = seal.parts();
+    for (int i = 0; i < parts.size(); i++) {
+      var part = parts.get(i);
+      if ((i == 0 || couldEndAnEpoch(part)) && !isCleared(part)) return part;
+    }
+    return null;
+  }
+
+  private boolean couldEndAnEpoch(Seal seal) {
+    List<Epoch> present = newest == null ? List.of() : newest.epochs();
+    return seal.entries().stream()
+        .flatMap(entry -> entry.testimonies().stream())
+        .anyMatch(testimony -> present.contains(testimony.epoch()));
   }
 
   /** The seal that this base64 stands for. Null if it is none, or any other may replace it. */
   synchronized @Nullable Seal unlessCleared(String base64) {
     if (clearedTexts.contains(base64)) return null;
     var seal = Seal.parse(home, base64).orElse(null);
-    if (seal == null || !isCleared(seal)) return seal;
+    if (seal == null || newest == null || firstUnclearedPart(seal) != null) return seal;
+    if (!newest.replacing(seal).equals(newest)) return seal;
     clearedTexts.add(base64);
     return null;
   }
@@ -77,12 +114,15 @@ public final class HomeSeals {
 
   /** Never, in a process whose clients take no seals. */
   public synchronized boolean isQuestionDue(long nowNanos) {
-    return isWanted && nowNanos >= askAtNanos;
+    boolean hurries = !waiting.isEmpty() && earlyQuestions < MAX_EARLY_QUESTIONS;
+    return isWanted && nowNanos >= askedAtNanos + (hurries ? ASK_EARLY_NANOS : ASK_EVERY_NANOS);
   }
 
   /** Its own seal comes first. */
   public synchronized SealQuestion ask(long nowNanos) {
-    askAtNanos = nowNanos + ASK_EVERY_NANOS;
+    boolean isEarly = nowNanos < askedAtNanos + ASK_EVERY_NANOS;
+    earlyQuestions = Math.max(0, earlyQuestions + (isEarly ? 1 : -1));
+    askedAtNanos = nowNanos;
     var seals = new ArrayList<Seal>();
     if (newest != null) seals.add(newest);
     seals.addAll(firstUncleared(SealQuestion.MAX_SEALS - seals.size()));
@@ -100,7 +140,8 @@ public final class HomeSeals {
 
   public synchronized void take(SealAnswer answer) {
     if (newest != null && !answer.cleared().contains(newest.digest())) return;
-    if (newest != null && !epochsOf(newest).equals(epochsOf(answer.newest()))) {
+    if (!Objects.equals(newest, answer.newest())) replacements.clear();
+    if (newest != null && !newest.epochs().equals(answer.newest().epochs())) {
       // A snapshot may bring the former epochs back, and their seals must then be judged again.
       held.clear();
       cleared.clear();
@@ -116,9 +157,5 @@ public final class HomeSeals {
       if (!held.contains(entry)) return cleared.contains(seal.digest());
     }
     return true;
-  }
-
-  private static List<Epoch> epochsOf(Seal seal) {
-    return seal.entries().stream().map(SealedEntry::epoch).toList();
   }
 }

@@ -1,21 +1,28 @@
 package lantern.base.seal;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import lantern.base.cluster.Region;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One committed entry of each of a home's lanes, and a signature. Anyone can read a seal, and only
  * {@link SealKey} can tell whether its home made it.
+ *
+ * <p>After its signature it may carry whole seals of other epochs, which its holder had before. A
+ * snapshot may bring one of those epochs back, together with the key that signed its seals.
  */
 public final class Seal {
-  /** Eight lanes take about 200, and up to 170 more for each former epoch. */
+  /** Eight lanes take about 200, and each end of a former epoch about 20. */
   private static final int MAX_BYTES = 896;
 
   private static final int FORMAT = 1;
@@ -32,7 +39,11 @@ public final class Seal {
     if (bytes.length > MAX_BYTES) throw new WireReader.Malformed("a seal is too long");
     this.home = home;
     this.bytes = bytes;
-    if (signature().length == 0) throw new WireReader.Malformed("a seal has no signature");
+    var in = new WireReader(bytes);
+    do {
+      readEntries(in);
+      if (in.bytes().length == 0) throw new WireReader.Malformed("a seal has no signature");
+    } while (in.hasMore());
   }
 
   public static Seal of(Region home, List<SealedEntry> entries, byte[] signature) {
@@ -74,6 +85,32 @@ public final class Seal {
     var in = new WireReader(bytes);
     readEntries(in);
     return in.bytes();
+  }
+
+  /** This seal by itself, and then those that it carries, the newest first. */
+  List<Seal> parts() {
+    var in = new WireReader(bytes);
+    var parts = new ArrayList<Seal>(1);
+    do parts.add(of(home, readEntries(in), in.bytes()));
+    while (in.hasMore());
+    return parts;
+  }
+
+  /** This seal, with as many of the other's parts as fit, of those that share no epoch with it. */
+  Seal replacing(Seal older) {
+    var epochs = epochs();
+    var all = ByteBuffer.allocate(MAX_BYTES).put(bytes);
+    for (var part : older.parts()) {
+      boolean fits = part.bytes.length <= all.remaining();
+      if (fits && Collections.disjoint(epochs, part.epochs())) all.put(part.bytes);
+    }
+    int length = all.position();
+    return length == bytes.length ? this : new Seal(home, Arrays.copyOf(all.array(), length));
+  }
+
+  /** By lane number. */
+  public List<Epoch> epochs() {
+    return entries().stream().map(SealedEntry::epoch).toList();
   }
 
   private static List<SealedEntry> readEntries(WireReader in) {

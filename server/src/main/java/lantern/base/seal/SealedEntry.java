@@ -1,7 +1,10 @@
 package lantern.base.seal;
 
+import java.util.ArrayList;
 import java.util.List;
 import lantern.base.log.Entry;
+import lantern.base.log.LogId;
+import lantern.base.log.Testimony;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.topic.Epoch;
@@ -25,8 +28,12 @@ public record SealedEntry(Epoch epoch, long position, long term, int chain, List
         entry.epoch(), entry.position(), entry.term(), (int) entry.chain(), former);
   }
 
-  public boolean names(Entry entry) {
-    return equals(of(entry, former));
+  /** The entry's comes last, since only it may need the disk. */
+  public List<Testimony> testimonies() {
+    var all = new ArrayList<Testimony>();
+    former.forEach(end -> all.add(new Testimony.SawEnd(end.epoch, end.position, end.term)));
+    all.add(new Testimony.Saw(new LogId(epoch, position, chain), term));
+    return all;
   }
 
   public static SealedEntry read(WireReader in) {

@@ -33,6 +33,10 @@ final class WaitingSeals {
     byHolder.computeIfAbsent(holder, _ -> new ArrayList<>(1)).add(seal);
   }
 
+  boolean isEmpty() {
+    return holders.isEmpty();
+  }
+
   private boolean hasRoomFor(Object holder) {
     var own = byHolder.get(holder);
     return own == null

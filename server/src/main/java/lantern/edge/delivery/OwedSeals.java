@@ -5,36 +5,47 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import lantern.base.cluster.Region;
+import lantern.base.seal.Seal;
 import lantern.base.seal.SealDesk;
 import lantern.base.seal.SealDesk.Shown;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The homes for which one connection is owed a new seal. Once the seal that it brought has been
- * cleared, each later one of this process may replace it, so nothing more is kept.
- */
+/** The seals that one connection's client holds, and the homes for which it is owed a new one. */
 final class OwedSeals {
   private static final long RENEW_NANOS = SECONDS.toNanos(25);
 
+  private static final class Holding {
+    final Region home;
+    @Nullable Seal seal;
+    boolean isOwed = true;
+
+    Holding(Region home, @Nullable Seal seal) {
+      this.home = home;
+      this.seal = seal;
+    }
+  }
+
   private final SealDesk desk;
   private final Statuses statuses;
-  private List<Shown> owed;
+  private final List<Holding> holdings = new ArrayList<>(1);
   private long renewAtNanos;
 
   OwedSeals(SealDesk desk, List<Shown> shown, Statuses statuses, long nowNanos) {
     this.desk = desk;
     this.statuses = statuses;
-    this.owed = shown;
     this.renewAtNanos = nowNanos + RENEW_NANOS;
+    shown.forEach(it -> holdings.add(new Holding(it.home(), it.seal())));
     statuses.forEachHome(this::owe);
   }
 
-  /** A home whose seal has yet to be cleared keeps its place. */
   void owe(Region home) {
-    if (Shown.hasHome(owed, home)) return;
-    owed = Stream.concat(owed.stream(), Stream.of(new Shown(home, null))).toList();
+    for (var holding : holdings) {
+      if (!holding.home.equals(home)) continue;
+      holding.isOwed = true;
+      return;
+    }
+    holdings.add(new Holding(home, null));
   }
 
   /** Whether {@link #tell} has any to send. Those that wait are shown to the desk again. */
@@ -43,17 +54,20 @@ final class OwedSeals {
       renewAtNanos = nowNanos + RENEW_NANOS;
       statuses.forEachHome(this::owe);
     }
-    for (var shown : owed) if (desk.exchange(shown, user).isPresent()) return true;
+    for (var holding : holdings) if (next(holding, user) != null) return true;
     return false;
   }
 
   void tell(@Nullable String user, Consumer<Frame> send) {
-    if (owed.isEmpty()) return;
-    var left = new ArrayList<Shown>(0);
-    for (var shown : owed) {
-      desk.exchange(shown, user)
-          .ifPresentOrElse(seal -> send.accept(new Frame.NewSeal(seal)), () -> left.add(shown));
+    for (var holding : holdings) {
+      if (!(next(holding, user) instanceof Seal seal)) continue;
+      holding.seal = seal;
+      holding.isOwed = false;
+      send.accept(new Frame.NewSeal(seal));
     }
-    owed = List.copyOf(left);
+  }
+
+  private @Nullable Seal next(Holding holding, @Nullable String user) {
+    return holding.isOwed ? desk.of(holding.home).exchange(holding.seal, user).orElse(null) : null;
   }
 }

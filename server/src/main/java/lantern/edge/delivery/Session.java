@@ -89,6 +89,9 @@ public final class Session extends Bag.Member {
   /** Null unless the client takes seals. */
   private @Nullable OwedSeals seals;
 
+  /** Null unless some seal that it came with has yet to be judged. */
+  private @Nullable AwaitedVerdicts verdicts;
+
   Session(Delivery delivery, Bag<Session> round, Outlet outlet, long nowNanos) {
     this.round = round;
     this.delivery = delivery;
@@ -139,6 +142,9 @@ public final class Session extends Bag.Member {
   /** From now on it is sent seals, of those homes and of each that it follows. */
   public void showSeals(SealDesk desk, List<SealDesk.Shown> shown) {
     seals = new OwedSeals(desk, shown, statuses, delivery.nowNanos());
+    var awaited = new AwaitedVerdicts(desk, delivery.feeds.freshness, shown, delivery.nowNanos());
+    verdicts = awaited.review(userName(), delivery.nowNanos()) ? awaited : null;
+    if (requests.size() > 0) askForTurn();
   }
 
   /** Replaces what the client may read. No further event is sent on a topic that it has lost. */
@@ -209,8 +215,11 @@ public final class Session extends Bag.Member {
     if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
     if (held != null) held.isOverdue = true;
     boolean hasSeals = seals != null && seals.hasNews(userName(), nowNanos);
+    boolean wasInDoubt = verdicts != null;
+    if (verdicts != null && !verdicts.review(userName(), nowNanos)) verdicts = null;
     if (behind > 0
         || hasSeals
+        || wasInDoubt
         || held != null
         || statuses.hasNews(delivery.feeds.stateChanges(), nowNanos)
         || isPingDue(nowNanos)) {
@@ -272,7 +281,9 @@ public final class Session extends Bag.Member {
     boolean hasWritten = lastSentNanos == nowNanos;
     if (!awaitsReview && !statuses.isRepeatDue(hasWritten, nowNanos)) return;
     awaitsReview = false;
-    statuses.tell(behind > 0 ? subscriptions.all() : List.of(), hasWritten, nowNanos, this::send);
+    Predicate<Region> isInDoubt = verdicts == null ? _ -> false : verdicts::doubts;
+    statuses.tell(
+        behind > 0 ? subscriptions.all() : List.of(), isInDoubt, hasWritten, nowNanos, this::send);
     if (seals != null) seals.tell(userName(), this::send);
     if (isPingDue(nowNanos)) send(new Frame.Ping());
   }
@@ -294,6 +305,10 @@ public final class Session extends Bag.Member {
 
   Outlet outlet() {
     return outlet;
+  }
+
+  boolean holdsCursorsOf(Region home) {
+    return verdicts != null && verdicts.holdsCursorsOf(home);
   }
 
   boolean canSend() {

@@ -44,6 +44,13 @@ public sealed interface Start {
   /** A request with some other mistake than its cursor. */
   record Mistaken(String advice) implements Start {}
 
+  /** Whether the client says that it has some of the topic's events. */
+  default boolean hasCursor() {
+    return this instanceof After
+        || this instanceof Given
+        || (this instanceof Newest(Start held, _) && held.hasCursor());
+  }
+
   /** The cursor that this stands for on a topic with that head. */
   default Cursor on(Topic topic, Cursor head) {
     return switch (this) {
@@ -53,8 +60,7 @@ public sealed interface Start {
       case After(Cursor cursor) -> cursor;
       case Given(Cursor cursor) -> cursor.renamedFor(topic);
       case Last(int count) -> new Cursor(head.epoch(), Math.max(0, head.seq() - count));
-      case Newest(Start held, _) when held instanceof Given || held instanceof After ->
-          held.on(topic, head);
+      case Newest(Start held, _) when held.hasCursor() -> held.on(topic, head);
       case Newest _ -> new Cursor(head.epoch(), ValueWatch.NOTHING_HELD);
       case Malformed _, Mistaken _ -> throw new IllegalStateException("a mistake is refused first");
     };

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import lantern.base.cluster.Region;
 import org.jspecify.annotations.Nullable;
 
@@ -83,9 +84,11 @@ final class Statuses {
 
   /**
    * @param subscriptions at least those that are behind
+   * @param isInDoubt the homes that it must not be told are live
    */
   void tell(
       Collection<Subscription> subscriptions,
+      Predicate<Region> isInDoubt,
       boolean sharesWrite,
       long nowNanos,
       Consumer<Frame> send) {
@@ -99,6 +102,9 @@ final class Statuses {
         asOfNanos = earlier(asOfNanos, subscription.completeAsOfNanos());
       }
       Frame.Status status = told.home.status(asOfNanos, told.state, nowNanos);
+      if (status.state() == Frame.State.LIVE && isInDoubt.test(status.home())) {
+        status = new Frame.Status(status.home(), Frame.State.LAGGING, status.lagMillis());
+      }
       hasAnyToRepeat |= status.state() != Frame.State.LIVE;
       boolean repeat = told.state != Frame.State.LIVE && isBeat;
       if (status.state() == told.state && !repeat) continue;

@@ -113,7 +113,10 @@ final class Subscriptions {
     boolean mustWait =
         switch (first) {
           case null -> false;
-          case ClientRequests.Subscribe(Topic topic, _, _) -> lacksHead(topic) || owesAnswer(topic);
+          case ClientRequests.Subscribe(Topic topic, Start start, _) ->
+              lacksHead(topic)
+                  || owesAnswer(topic)
+                  || (start.hasCursor() && session.holdsCursorsOf(topic.home()));
           case ClientRequests.Unsubscribe(Topic topic) -> owesAnswer(topic);
           case ClientRequests.Say _ -> false;
         };

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The topics that this thread's sessions follow, kept at their heads by one tap. */
 final class TopicFeeds {
   private final Topics topics;
-  private final Freshness freshness;
+  final Freshness freshness;
   private final Topics.Tap tap;
   private final Inbox inbox;
   private final Tails tails;

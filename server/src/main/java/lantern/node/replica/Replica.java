@@ -27,6 +27,7 @@ import lantern.base.cluster.Voters;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.log.Room;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Metronome;
@@ -295,6 +296,7 @@ public final class Replica {
   private long endWholeTurn(long nowNanos) {
     rollCall.turn(nowNanos);
     witnesses.turn(nowNanos);
+    testifyToDroppedCopies(nowNanos);
     long next = relay.turn(nowNanos);
     rhythm.noteWholeTurn(next, nowNanos);
     wasOvertaken = isOvertaken(nowNanos);
@@ -439,9 +441,15 @@ public final class Replica {
     consensus.formWithNoOrder();
   }
 
-  /** Takes a gateway's word that this entry was committed. Only the lane's home can judge it. */
-  public void dispute(LaneId lane, LogId theirs, long nowNanos) {
-    if (lane.home().equals(region)) consensus.dispute(lane, theirs, nowNanos);
+  /** Takes a gateway's word. Only the lane's home can judge it. */
+  public void dispute(LaneId lane, Testimony testimony, long nowNanos) {
+    publishing.testify(lane, testimony, nowNanos);
+  }
+
+  private void testifyToDroppedCopies(long nowNanos) {
+    for (var lane : lanes) {
+      for (var testimony : lane.testimonyDue(nowNanos)) dispute(lane.id(), testimony, nowNanos);
+    }
   }
 
   /** Starts handing every duty to other replicas. */

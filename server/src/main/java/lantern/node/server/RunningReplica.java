@@ -36,7 +36,7 @@ import lantern.base.config.InForceFile;
 import lantern.base.config.LiveConfig;
 import lantern.base.config.PeerConfig;
 import lantern.base.log.Lane;
-import lantern.base.log.LogId;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Link;
 import lantern.base.peer.Metronome;
 import lantern.base.peer.Service;
@@ -238,8 +238,8 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     core.execute(_ -> replica.formWithNoOrder());
   }
 
-  void dispute(LaneId lane, LogId theirs) {
-    core.execute(nowNanos -> replica.dispute(lane, theirs, nowNanos));
+  void dispute(LaneId lane, Testimony testimony) {
+    core.execute(nowNanos -> replica.dispute(lane, testimony, nowNanos));
   }
 
   void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {

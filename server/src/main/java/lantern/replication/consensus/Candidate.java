@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
-import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
 import lantern.replication.consensus.Configuration.Voter;
@@ -197,7 +196,7 @@ final class Candidate implements Role {
   private Epoch recoveredEpoch() {
     if (last.position() > 0) {
       var witnessed = group.host.witnesses.logIds(group.lane.id().number());
-      if (!areMostSuspect() && witnessed.stream().noneMatch(this::lacks)) return last.epoch();
+      if (!areMostSuspect() && !isContradicted()) return last.epoch();
       // A new region's first leader may fail before anybody has its first entry. Nothing is lost.
       boolean isFirstStart =
           group.log.committedThrough() == 0
@@ -229,15 +228,10 @@ final class Candidate implements Role {
     return granted.getOrDefault(id, Incarnation.UNKNOWN).isSuspect();
   }
 
-  private boolean lacks(LogId logId) {
-    // What an epoch has lost is no reason to end the one that replaced it.
-    if (!logId.epoch().equals(last.epoch())) {
-      return logId.position() > 0
-          && !group.knows(logId.epoch())
-          && !group.hasReplaced(logId.epoch());
-    }
-    return logId.position() > last.position()
-        || group.log.recent(logId.position()).filter(it -> it.chain() != logId.chain()).isPresent();
+  private boolean isContradicted() {
+    var judge = RollbackJudge.ofRecovery(group);
+    return group.host.witnesses.testimonies(group.lane.id().number(), last.logId()).stream()
+        .anyMatch(it -> judge.judge(it) == RollbackJudge.Finding.LOST);
   }
 
   private boolean counts(ReplicaId id) {

@@ -22,6 +22,7 @@ import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.log.RegionRoom;
 import lantern.base.log.Room;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
@@ -240,23 +241,26 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
 
   @Override
   public Lineage lineageOf(Lane copy) {
-    return CommittedHistory.lineageOf(copy);
+    return Configuration.committedIn(copy).lineage().with(copy.committed());
   }
 
   @Override
   public void dispute(LaneId lane, LogId theirs, long nowNanos) {
-    var group = groups.get(lane.number());
-    group.asLeader().ifPresent(leader -> leader.dispute(theirs));
-    leader(lane.number(), nowNanos)
-        .ifPresent(leader -> group.send(leader, new RaftMessage.Dispute(theirs), nowNanos));
+    testify(lane.number(), new Testimony.Missed(theirs), nowNanos);
+  }
+
+  @Override
+  public void testify(int lane, Testimony testimony, long nowNanos) {
+    groups.get(lane).submit(new RaftMessage.Dispute(testimony), nowNanos);
   }
 
   @Override
   public void heardOfEpoch(LaneId lane, LogId shown) {
     var group = groups.get(lane.number());
-    if (shown.position() > 0 && group.mayHaveRevived(shown.epoch())) {
-      group.asLeader().ifPresent(Leader::endEpoch);
-    }
+    var own = group.log.last().logId();
+    if (shown.position() == 0 || shown.epoch().equals(own.epoch())) return;
+    var change = new Testimony.SawSwitch(shown.epoch(), Testimony.UNKNOWN_TERM, own);
+    group.asLeader().ifPresent(leader -> leader.hear(change));
   }
 
   @Override

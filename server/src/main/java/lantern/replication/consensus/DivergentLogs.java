@@ -92,7 +92,7 @@ final class DivergentLogs {
       reviewPolicy();
       for (var rival : rivals) {
         toldOn.remove(rival);
-        group.send(rival, new Dispute(group.lane.committed().logId()), nowNanos);
+        group.send(rival, Dispute.ofEnd(group.lane), nowNanos);
       }
     }
     if (toldConnections == host.mesh.connections()) return;

@@ -13,8 +13,6 @@ import lantern.base.log.Lane;
 import lantern.base.log.LaneLog;
 import lantern.base.peer.Encoder;
 import lantern.base.peer.Link;
-import lantern.base.seal.SealedEntry;
-import lantern.base.topic.Epoch;
 import lantern.replication.consensus.RaftMessage.Ack;
 import lantern.replication.consensus.RaftMessage.Append;
 import lantern.replication.consensus.RaftMessage.Committed;
@@ -106,19 +104,18 @@ final class Group {
         if (committed.term() == term() && role instanceof Follower follower)
           follower.compare(committed.logId(), nowNanos);
       }
-      case Dispute dispute -> {
-        if (role instanceof Leader leader) leader.dispute(dispute.theirs());
-      }
-      case RaftMessage.Witnessed(var entry) ->
-          asLeader().ifPresent(leader -> leader.dispute(entry));
+      case RaftMessage.Evidence evidence -> hear(evidence);
     }
   }
 
-  /** Has the leader judge a sealed entry that this copy lacks. */
-  void reportLost(SealedEntry entry, long nowNanos) {
-    if (role instanceof Leader leader) leader.dispute(entry);
-    else if (role.leader(nowNanos) instanceof ReplicaId leader)
-      send(leader, new RaftMessage.Witnessed(entry), nowNanos);
+  /** Has the leader judge it, if one is known. */
+  void submit(RaftMessage.Evidence evidence, long nowNanos) {
+    if (role instanceof Leader) hear(evidence);
+    else if (role.leader(nowNanos) instanceof ReplicaId leader) send(leader, evidence, nowNanos);
+  }
+
+  private void hear(RaftMessage.Evidence evidence) {
+    if (role instanceof Leader leader) evidence.testimonies().forEach(leader::hear);
   }
 
   private boolean isFromRival(ReplicaId sender, Append append) {
@@ -131,7 +128,7 @@ final class Group {
     if (wasDeposed) {
       send(leader, refusal(), nowNanos);
     } else if (rivals.givesWayTo(leader, true)) {
-      send(leader, new Dispute(lane.committed().logId()), nowNanos);
+      send(leader, Dispute.ofEnd(lane), nowNanos);
       lane.yieldToOtherHistory();
       refresh(nowNanos);
     }
@@ -385,29 +382,6 @@ final class Group {
   private boolean mayBeAddedUnseen(ReplicaId id) {
     boolean isRemovalKept = configurationEntry.term() == last.term();
     return !configuration.has(id) && !(isRemovalKept && configuration.removed().contains(id));
-  }
-
-  /** Whether this log is in that epoch, or is known to have been. */
-  boolean knows(Epoch epoch) {
-    return epoch.equals(last.epoch()) || configuration.lineage().knows(epoch);
-  }
-
-  /**
-   * Whether an epoch that this log never had is from before its own, as when the home was rebuilt.
-   * Dates are not believed while this log's own is yet to come.
-   */
-  boolean hasReplaced(Epoch theirs) {
-    return !knows(theirs)
-        && last.epoch().isLikelyLaterThan(theirs)
-        && !last.epoch().isDatedAfter(host.wallMillis.getAsLong());
-  }
-
-  /**
-   * Whether another region's epoch may have replaced this one, which a recovery from snapshots then
-   * brought back.
-   */
-  boolean mayHaveRevived(Epoch theirs) {
-    return !knows(theirs) && !hasReplaced(theirs) && configuration.lineage().hasKept(last.epoch());
   }
 
   /** The voters before the newest configuration, while that needs most of them to commit. */

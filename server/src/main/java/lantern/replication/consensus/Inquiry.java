@@ -19,6 +19,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.LogId;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.Service;
@@ -38,8 +39,9 @@ final class Inquiry {
    * @param logIds each lane's newest committed entry, by its number
    * @param unkeptLanes a bit for each lane that the replica does not keep, and knows only by
    *     hearsay
+   * @param recollected of all the lanes together, since no two share an epoch
    */
-  record Answer(List<LogId> logIds, int unkeptLanes) {
+  record Answer(List<LogId> logIds, int unkeptLanes, List<Testimony> recollected) {
     boolean covers(List<LaneId> lanes) {
       return lanes.stream().noneMatch(lane -> (unkeptLanes >> lane.number() & 1) == 1);
     }

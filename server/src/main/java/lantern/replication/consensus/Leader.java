@@ -15,11 +15,10 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
-import lantern.base.log.LogId;
 import lantern.base.log.Room;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Metronome;
 import lantern.base.seal.SealKey;
-import lantern.base.seal.SealedEntry;
 import lantern.base.topic.Epoch;
 import lantern.replication.consensus.RaftMessage.Ack;
 
@@ -70,7 +69,7 @@ final class Leader implements Role, Appender {
     this.changes = host.topology.changes();
     this.membership = new Membership(group, streams);
     this.handover = new LeadershipTransfer(group, streams, nowNanos);
-    this.disputes = new Disputes(group.lane);
+    this.disputes = new Disputes(group);
     this.electedAtNanos = nowNanos;
     this.committedAtNanos = nowNanos;
     this.reviewAtNanos = nowNanos;
@@ -113,16 +112,8 @@ final class Leader implements Role, Appender {
     if (stream != null) stream.receive(ack, nowNanos);
   }
 
-  void dispute(LogId theirs) {
-    disputes.add(theirs);
-  }
-
-  void dispute(SealedEntry sealed) {
-    disputes.add(sealed);
-  }
-
-  void endEpoch() {
-    disputes.end(written.epoch());
+  void hear(Testimony testimony) {
+    disputes.add(testimony);
   }
 
   Membership membership() {

@@ -2,6 +2,7 @@ package lantern.replication.consensus;
 
 import java.util.Optional;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Testimony;
 import lantern.replication.history.Mandates;
 
 /** Who writes each home lane, by its number. */
@@ -13,4 +14,7 @@ public interface Leaders {
   Optional<? extends Appender> appender(int lane);
 
   Mandates mandates();
+
+  /** Passes it to the lane's leader, if one is known. */
+  void testify(int lane, Testimony testimony, long nowNanos);
 }

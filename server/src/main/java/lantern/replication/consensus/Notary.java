@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Region;
+import lantern.base.log.Testimony;
 import lantern.base.seal.HomeSeals;
 import lantern.base.seal.NewestSet;
 import lantern.base.seal.Seal;
@@ -15,7 +18,8 @@ import lantern.base.seal.SealDesk.Verdict;
 import lantern.base.seal.SealKey;
 import lantern.base.seal.SealQuestion;
 import lantern.base.seal.SealedEntry;
-import lantern.replication.consensus.CommittedHistory.Finding;
+import lantern.base.seal.SealedEntry.EpochEnd;
+import lantern.replication.consensus.RollbackJudge.Finding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,17 @@ final class Notary {
   /** Of each question. Each read loads 256 KiB, and only one is under way at a time. */
   private static final int MAX_READS = 16;
 
-  private record Claim(int lane, SealedEntry entry) {}
+  /** The most that leave a seal of eight lanes the room to carry another. */
+  private static final int FORMER_EPOCHS = 12;
+
+  private static final int FORMER_EPOCHS_OF_EACH_LANE = 3;
+
+  private record Claim(int lane, SealedEntry entry) {
+    Finding judgedBy(Function<Testimony, Finding> judge) {
+      var findings = entry.testimonies().stream().map(judge);
+      return findings.filter(it -> it != Finding.SOUND).findFirst().orElse(Finding.SOUND);
+    }
+  }
 
   private final Region home;
   private final List<Group> groups;
@@ -59,7 +73,7 @@ final class Notary {
     if (!hasBeenAsked) return;
     forgetIfDropped();
     checkpoints.forEach(Checkpoint::advance);
-    if (!unread.isEmpty()) read(unread.getFirst(), nowNanos);
+    while (!unread.isEmpty() && tryRead(unread.getFirst(), nowNanos)) unread.removeFirst();
     if (question != null && isLevel()) {
       answer(question, nowNanos);
       question = null;
@@ -83,17 +97,15 @@ final class Notary {
   private void answer(SealQuestion asked, long nowNanos) {
     var key = Configuration.committedIn(groups.getFirst().lane).sealKey();
     if (key.equals(SealKey.NONE)) return;
-    var histories = groups.stream().map(group -> new CommittedHistory(group.lane)).toList();
+    var judges = groups.stream().map(RollbackJudge::ofCommitted).toList();
     unread.clear();
     var entries = new ArrayList<SealedEntry>();
-    for (int lane = 0; lane < groups.size(); lane++) {
-      entries.add(histories.get(lane).seal(checkpoints.get(lane).entry()));
-    }
+    for (int lane = 0; lane < groups.size(); lane++) entries.add(entryToSeal(lane));
     var cleared = new ArrayList<Long>();
     for (var seal : asked.seals()) {
       if (!key.hasSigned(seal)) {
         desk.count(Verdict.UNSIGNED);
-      } else if (isSound(seal, histories, nowNanos)) {
+      } else if (isSound(seal, judges, nowNanos)) {
         desk.count(Verdict.SOUND);
         keepLater(entries, seal);
       } else {
@@ -103,6 +115,22 @@ final class Notary {
     }
     claimsOf(entries).forEach(sound::add);
     desk.take(new SealAnswer(key.sign(home, entries), cleared));
+  }
+
+  private SealedEntry entryToSeal(int lane) {
+    var lineage = Configuration.committedIn(groups.get(lane).lane).lineage();
+    var ends = lineage.endsOfFormerEpochs().newest(formerEpochs(lane)).landmarks().stream();
+    return SealedEntry.of(
+        checkpoints.get(lane).entry(),
+        ends.map(it -> new EpochEnd(it.epoch(), it.position(), it.term())).toList());
+  }
+
+  /** One lane speaks for all, but not to a leader of 0.6.0. */
+  private int formerEpochs(int lane) {
+    if (!groups.getFirst().host.levels.allows(FeatureLevel.RELEASE_0_7)) {
+      return FORMER_EPOCHS_OF_EACH_LANE;
+    }
+    return lane == 0 ? FORMER_EPOCHS : 0;
   }
 
   /**
@@ -119,13 +147,13 @@ final class Notary {
   }
 
   /** Acts on each entry that is not. The seal is judged again when it is next shown. */
-  private boolean isSound(Seal seal, List<CommittedHistory> histories, long nowNanos) {
+  private boolean isSound(Seal seal, List<RollbackJudge> judges, long nowNanos) {
     boolean isSound = true;
     boolean isLost = false;
     for (var claim : claimsOf(seal.entries())) {
       var finding =
-          sound.contains(claim) ? Finding.SOUND : histories.get(claim.lane).examine(claim.entry);
-      if (finding == Finding.LOST) groups.get(claim.lane).reportLost(claim.entry, nowNanos);
+          sound.contains(claim) ? Finding.SOUND : claim.judgedBy(judges.get(claim.lane)::judge);
+      if (finding == Finding.LOST) report(claim, nowNanos);
       if (finding == Finding.UNREAD && unread.size() < MAX_READS) unread.add(claim);
       isSound &= finding == Finding.SOUND;
       isLost |= finding == Finding.LOST;
@@ -134,17 +162,20 @@ final class Notary {
     return isSound;
   }
 
-  private void read(Claim claim, long nowNanos) {
-    var group = groups.get(claim.lane);
-    var finding = new CommittedHistory(group.lane).examineOnDisk(claim.entry);
-    if (finding == Finding.UNREAD) return;
-    unread.remove(claim);
+  private boolean tryRead(Claim claim, long nowNanos) {
+    var finding = claim.judgedBy(RollbackJudge.ofCommitted(groups.get(claim.lane))::judgeOnDisk);
+    if (finding == Finding.UNREAD) return false;
     if (finding == Finding.SOUND) {
       sound.add(claim);
     } else {
       desk.count(Verdict.ROLLBACK);
-      group.reportLost(claim.entry, nowNanos);
+      report(claim, nowNanos);
     }
+    return true;
+  }
+
+  private void report(Claim lost, long nowNanos) {
+    groups.get(lost.lane).submit(new RaftMessage.Witnessed(lost.entry), nowNanos);
   }
 
   private static List<Claim> claimsOf(List<SealedEntry> entries) {

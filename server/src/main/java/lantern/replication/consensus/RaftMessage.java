@@ -6,8 +6,11 @@ import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
+import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.log.Room;
+import lantern.base.log.Testimony;
+import lantern.base.peer.TestimonyCodec;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.seal.SealedEntry;
@@ -127,11 +130,31 @@ sealed interface RaftMessage {
   /** From a leader whose transfer target has its whole log: stand now. */
   record TimeoutNow(long term) implements RaftMessage {}
 
-  /** To the leader: someone holds this as committed, and it may not be in the lane. */
-  record Dispute(LogId theirs) implements RaftMessage {}
+  /** To the leader, who ends the epoch if this shows that it has gone back. */
+  sealed interface Evidence extends RaftMessage {
+    List<Testimony> testimonies();
+  }
 
-  /** To the leader: a seal with the home's signature names this, and the lane seems to lack it. */
-  record Witnessed(SealedEntry entry) implements RaftMessage {}
+  /** The word of a replica or a gateway. */
+  record Dispute(Testimony testimony) implements Evidence {
+    /** From a copy that has parted from the leader's. */
+    static Dispute ofEnd(Lane copy) {
+      return new Dispute(new Testimony.Missed(copy.committed().logId()));
+    }
+
+    @Override
+    public List<Testimony> testimonies() {
+      return List.of(testimony);
+    }
+  }
+
+  /** A seal with the home's signature names this, and the lane seems to lack it. */
+  record Witnessed(SealedEntry entry) implements Evidence {
+    @Override
+    public List<Testimony> testimonies() {
+      return entry.testimonies();
+    }
+  }
 
   /** From the leader, to a follower that does not catch up: what committed where its log ends. */
   record Committed(long term, LogId logId) implements RaftMessage {}
@@ -172,7 +195,9 @@ sealed interface RaftMessage {
         out.flag(m.granted);
       }
       case TimeoutNow m -> out.number(4).number(m.term);
-      case Dispute(LogId logId) -> out.number(5).logId(logId);
+      // A leader of 0.6.0 reads the first, and skips the second.
+      case Dispute(Testimony.Missed(LogId logId)) -> out.number(5).logId(logId);
+      case Dispute(Testimony other) -> TestimonyCodec.write(other, out.number(11));
       case Witnessed m -> m.entry.write(out.number(10));
       case Committed m -> out.number(6).number(m.term).logId(m.logId);
       case Forward m -> m.append.write(out.number(7).packed(m.to, id -> out.text(id.name())));
@@ -188,7 +213,7 @@ sealed interface RaftMessage {
 
   /** Reads what follows the lane's number. */
   static RaftMessage decode(WireReader in) {
-    return switch (in.kind(11)) {
+    return switch (in.kind(12)) {
       case 0 -> Append.read(in);
       case 1 ->
           new Ack(
@@ -204,7 +229,8 @@ sealed interface RaftMessage {
           new RequestVote(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
       case 3 -> new RequestVoteReply(in.count(), in.int64(), Incarnation.read(in), in.flag());
       case 4 -> new TimeoutNow(in.count());
-      case 5 -> new Dispute(in.logId());
+      case 5 -> new Dispute(new Testimony.Missed(in.logId()));
+      case 11 -> new Dispute(TestimonyCodec.read(in));
       case 6 -> new Committed(in.count(), in.logId());
       case 7 -> new Forward(in.packed(() -> new ReplicaId(in.text())), Append.read(in));
       case 8 -> new Forwarded(new ReplicaId(in.text()), Append.read(in));

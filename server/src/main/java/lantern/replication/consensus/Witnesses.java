@@ -12,9 +12,11 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
+import lantern.base.peer.TestimonyCodec;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 
@@ -78,10 +80,25 @@ public final class Witnesses implements Endpoint {
 
   /** The newest committed entry of a lane, on each replica that has answered. */
   List<LogId> logIds(int lane) {
-    return inquiries.stream()
-        .flatMap(inquiry -> inquiry.answers().stream())
-        .map(answer -> answer.logIds().get(lane))
-        .toList();
+    return answers().stream().map(answer -> answer.logIds().get(lane)).toList();
+  }
+
+  /** All that those replicas say of a lane, whose log ends with {@code own} here. */
+  List<Testimony> testimonies(int lane, LogId own) {
+    var all = new ArrayList<Testimony>();
+    for (var answer : answers()) {
+      var end = answer.logIds().get(lane);
+      if (end.position() > 0) {
+        all.add(new Testimony.Saw(end, Testimony.UNKNOWN_TERM));
+        all.add(new Testimony.SawSwitch(end.epoch(), Testimony.UNKNOWN_TERM, own));
+      }
+      all.addAll(answer.recollected());
+    }
+    return all;
+  }
+
+  private List<Inquiry.Answer> answers() {
+    return inquiries.stream().flatMap(inquiry -> inquiry.answers().stream()).toList();
   }
 
   @Override
@@ -95,7 +112,9 @@ public final class Witnesses implements Endpoint {
     if (logIds.size() != topology.laneCounts().of(home)) {
       throw new WireReader.Malformed("an answer does not fit the lanes");
     }
-    var answer = new Inquiry.Answer(logIds, in.int32());
+    int unkeptLanes = in.int32();
+    List<Testimony> recollected = in.hasMore() ? in.list(() -> TestimonyCodec.read(in)) : List.of();
+    var answer = new Inquiry.Answer(logIds, unkeptLanes, recollected);
     inquiries.forEach(inquiry -> inquiry.receive(link, answer));
   }
 
@@ -112,6 +131,8 @@ public final class Witnesses implements Endpoint {
     for (var lane : theirs) if (!lane.isKept()) unkeptLanes |= 1 << lane.id().number();
     var out = new WireWriter().flag(false);
     out.list(theirs, lane -> out.logId(endOf(lane))).int32(unkeptLanes);
+    var recollected = theirs.stream().flatMap(lane -> lane.testimonies().stream());
+    out.list(recollected.toList(), testimony -> TestimonyCodec.write(testimony, out));
     link.send(out.toBytes(), nowNanos);
     askers.add(link);
   }

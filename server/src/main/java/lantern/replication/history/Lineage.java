@@ -57,9 +57,12 @@ public record Lineage(List<Landmark> landmarks) {
     return landmarks.stream().anyMatch(it -> it.epoch.equals(epoch));
   }
 
-  /** Whether a recovery has kept this epoch, so that the history may have gone back unnoticed. */
-  public boolean hasKept(Epoch epoch) {
-    return landmarks.stream().filter(it -> it.epoch.equals(epoch)).count() > 1;
+  /** Whether a recovery after that term has kept this epoch, which may thus have gone back. */
+  public boolean hasKept(Epoch epoch, long afterTerm) {
+    return landmarks.stream()
+        .filter(it -> it.epoch.equals(epoch))
+        .skip(1)
+        .anyMatch(it -> it.term > afterTerm);
   }
 
   public Lineage with(Entry entry) {

@@ -7,6 +7,8 @@ import lantern.base.admission.PublishCodec;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Testimony;
+import lantern.base.peer.TestimonyCodec;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.seal.SealAnswer;
@@ -49,6 +51,10 @@ sealed interface PublishMessage {
 
   record GiveSeals(SealAnswer answer) implements PublishMessage {}
 
+  /** It takes a publish's way to the lane's home, and gets no answer. */
+  record Testify(LaneId lane, Proposal.Scope scope, Testimony testimony)
+      implements PublishMessage {}
+
   /** To each neighbour, on a change: where the sender can take publishes by itself. */
   record Ways(List<Way> ways, boolean sick) implements PublishMessage {}
 
@@ -74,12 +80,14 @@ sealed interface PublishMessage {
       case Credentials m -> out.number(4).list(m.mandates, mandate -> mandate.write(out));
       case AskSeals m -> m.question.write(out.number(5));
       case GiveSeals m -> m.answer.write(out.number(6));
+      case Testify m ->
+          TestimonyCodec.write(m.testimony, write(m.lane, out.number(7)).choice(m.scope));
     }
     return out.toBytes();
   }
 
   static PublishMessage decode(WireReader in) {
-    return switch (in.kind(7)) {
+    return switch (in.kind(8)) {
       case 0 -> in.choice(Status.values());
       case 1 ->
           new Forward(
@@ -91,16 +99,25 @@ sealed interface PublishMessage {
       case 3 -> new Ways(in.list(() -> readWay(in)), in.flag());
       case 4 -> new Credentials(in.list(() -> Mandate.read(in)));
       case 5 -> new AskSeals(SealQuestion.read(in));
-      default -> new GiveSeals(SealAnswer.read(in));
+      case 6 -> new GiveSeals(SealAnswer.read(in));
+      default ->
+          new Testify(readLane(in), in.choice(Proposal.Scope.values()), TestimonyCodec.read(in));
     };
   }
 
   private static void write(Way way, WireWriter out) {
-    out.text(way.lane.home().name()).number(way.lane.number()).text(way.next.name());
+    write(way.lane, out).text(way.next.name());
+  }
+
+  private static WireWriter write(LaneId lane, WireWriter out) {
+    return out.text(lane.home().name()).number(lane.number());
   }
 
   private static Way readWay(WireReader in) {
-    var lane = new LaneId(new Region(in.text()), in.below(Integer.MAX_VALUE));
-    return new Way(lane, new ReplicaId(in.text()));
+    return new Way(readLane(in), new ReplicaId(in.text()));
+  }
+
+  private static LaneId readLane(WireReader in) {
+    return new LaneId(new Region(in.text()), in.below(Integer.MAX_VALUE));
   }
 }

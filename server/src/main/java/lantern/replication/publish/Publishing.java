@@ -30,6 +30,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.fairness.Shares;
 import lantern.base.log.Lane;
 import lantern.base.log.Room;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
@@ -75,6 +76,7 @@ public final class Publishing implements Endpoint {
   private final Sequencers sequencers;
   private final Rooms rooms;
   private final SealCourier courier;
+  private final TestimonyCourier testimonies;
 
   private final Set<Proposal> inHand = new LinkedHashSet<>();
   private final Shares<String> inHandBytes;
@@ -116,6 +118,7 @@ public final class Publishing implements Endpoint {
     this.paths = partners.paths;
     this.router = new Router(self, topology, leaders, health, partners, nowNanos);
     this.courier = new SealCourier(region, topology, seals, router);
+    this.testimonies = new TestimonyCourier(region, topology, leaders, router);
     this.sequencers =
         new Sequencers(
             homeLanes, leaders, topology.replicas(region).size(), this::takeBack, nowNanos);
@@ -163,7 +166,13 @@ public final class Publishing implements Endpoint {
       case Ways ways -> router.detours.receive(link, ways);
       case PublishMessage.AskSeals(var question) -> courier.answer(link, question, nowNanos);
       case PublishMessage.GiveSeals given -> courier.take(given);
+      case PublishMessage.Testify testify -> testimonies.take(testify, nowNanos);
     }
+  }
+
+  /** Sends it towards the leader of any home's lane. It may be lost on the way. */
+  public void testify(LaneId lane, Testimony testimony, long nowNanos) {
+    testimonies.take(new PublishMessage.Testify(lane, Proposal.Scope.ANY_WAY, testimony), nowNanos);
   }
 
   private void receive(Link link, Forward forward, long nowNanos) {

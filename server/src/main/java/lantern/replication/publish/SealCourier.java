@@ -50,7 +50,7 @@ final class SealCourier {
     desk.take(given.answer());
   }
 
-  private static boolean hasRoom(Link link) {
+  static boolean hasRoom(Link link) {
     return link.queuedBytes() <= QUEUED_MAX_BYTES;
   }
 }

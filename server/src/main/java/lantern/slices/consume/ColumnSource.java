@@ -178,6 +178,7 @@ final class ColumnSource {
     if (active != null && active.link.isUp()) {
       heardAtNanos = nowNanos - active.link.silenceNanos(nowNanos);
       pacing.noteLag(lagBehindNanos(active, nowNanos), nowNanos);
+      filter.testify(active.batcher, nowNanos);
     }
     setReachable(active != null && nowNanos - heardAtNanos <= Failover.GIVE_UP_NANOS);
     for (var contact : failover.contacts()) {

@@ -130,6 +130,15 @@ final class Filter {
     unfollowed.removeAll(listed);
   }
 
+  /** Tells the homes of the positions that were given up, which may show a rollback. */
+  void testify(FrameBatcher<SliceRequest> batcher, long nowNanos) {
+    for (var position : lanes.values()) {
+      for (var testimony : position.testimonyDue(nowNanos)) {
+        batcher.add(new SliceRequest.Testify(position.lane, testimony), nowNanos);
+      }
+    }
+  }
+
   private void refuseUnfollowed() {
     Predicate<Watch> isUnfollowed = watch -> unfollowed.contains(watch.lane.lane.home());
     var found = unasked.stream().filter(isUnfollowed).toList();

@@ -2,9 +2,12 @@ package lantern.slices.consume;
 
 import static lantern.base.cluster.Invariants.check;
 
+import java.util.List;
 import java.util.OptionalLong;
 import lantern.base.cluster.LaneId;
 import lantern.base.log.LogId;
+import lantern.base.log.Recollection;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.base.topic.Epoch;
@@ -18,7 +21,9 @@ final class LanePosition {
   private static final int DRIFT = 1000;
 
   final LaneId lane;
+  private final Recollection recollection = new Recollection();
   private @Nullable LogId at;
+  private long term = Testimony.UNKNOWN_TERM;
 
   /** By the word of the replica that brought the epoch, which may have been in it for long. */
   private long epochBeganByNanos;
@@ -99,7 +104,12 @@ final class LanePosition {
       throw new WireReader.Malformed("a lane's epoch changes with no restart");
     }
     if (isNewEpoch) epochBeganByNanos = nowNanos - position.epochAgeNanos() / DRIFT * (DRIFT - 1);
-    if (isSetback(position, at)) setbacks--;
+    if (isSetback(position, at)) {
+      setbacks--;
+      if (at != null) remember(at, next);
+    }
+    // A replica does not know the term of the position that the gateway came with.
+    if (!next.equals(at) || term == Testimony.UNKNOWN_TERM) term = position.term();
     if (position.asOfNanos().isPresent()) {
       positionAsOfNanos = OptionalLong.of(from.toLocalNanos(position.asOfNanos().getAsLong()));
     } else if (isNewEpoch || (at != null && next.position() < at.position())) {
@@ -108,6 +118,19 @@ final class LanePosition {
     wasHeardInEpoch = position.asOfNanos().isPresent() || (wasHeardInEpoch && !isNewEpoch);
     at = next;
     asOfNanos = staleHeads == 0 ? positionAsOfNanos : earlier(asOfNanos, positionAsOfNanos);
+  }
+
+  /** Nothing says that the next position follows from the one that is left. */
+  private void remember(LogId left, LogId next) {
+    recollection.add(new Testimony.Saw(left, term));
+    // A stray folder can show an epoch that the home was never in.
+    if (wasHeardInEpoch && !left.epoch().equals(next.epoch())) {
+      recollection.add(new Testimony.SawSwitch(left.epoch(), term, next));
+    }
+  }
+
+  List<Testimony> testimonyDue(long nowNanos) {
+    return at == null ? List.of() : recollection.due(at.epoch(), positionAsOfNanos, nowNanos);
   }
 
   private static boolean isSetback(SliceReply.Position position, @Nullable LogId before) {

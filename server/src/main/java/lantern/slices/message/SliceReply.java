@@ -13,6 +13,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Voters;
 import lantern.base.log.LogId;
+import lantern.base.log.Testimony;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.seal.SealAnswer;
@@ -101,9 +102,15 @@ public sealed interface SliceReply extends SliceMessage {
    * @param isRestart the gateway's last position was of no use, so this holds only for topics whose
    *     heads are sent from here on
    * @param epochAgeNanos on a restart: the entry's epoch began at least this long ago
+   * @param term the entry's, if the replica knows it
    */
   record Position(
-      LaneId lane, LogId at, OptionalLong asOfNanos, boolean isRestart, long epochAgeNanos)
+      LaneId lane,
+      LogId at,
+      OptionalLong asOfNanos,
+      boolean isRestart,
+      long epochAgeNanos,
+      long term)
       implements Streamed {}
 
   /**
@@ -149,10 +156,11 @@ public sealed interface SliceReply extends SliceMessage {
               LogId at,
               OptionalLong asOfNanos,
               boolean isRestart,
-              long epochAgeNanos) -> {
+              long epochAgeNanos,
+              long term) -> {
         SliceMessage.write(lane, out.number(3)).logId(at).flag(asOfNanos.isPresent());
         asOfNanos.ifPresent(out::int64);
-        out.flag(isRestart).number(epochAgeNanos);
+        out.flag(isRestart).number(epochAgeNanos).number(term);
       }
       case Paged(long id, Topics.Answer page) -> write(page, out.number(4).number(id), parts);
       case Outcomes(long id, List<Outcome> outcomes) ->
@@ -192,7 +200,8 @@ public sealed interface SliceReply extends SliceMessage {
               in.logId(),
               in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
               in.flag(),
-              in.count());
+              in.count(),
+              in.hasMore() ? in.count() : Testimony.UNKNOWN_TERM);
       case 4 -> new Paged(in.count(), readPage(in, parts));
       case 5 -> new Outcomes(in.count(), in.list(() -> PublishCodec.readOutcome(in)));
       case 6 -> readStatus(in);

@@ -10,8 +10,10 @@ import lantern.base.admission.PublishCodec;
 import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.log.LogId;
+import lantern.base.log.Testimony;
 import lantern.base.meter.Refusals.Refused;
 import lantern.base.meter.Usage;
+import lantern.base.peer.TestimonyCodec;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.seal.SealQuestion;
@@ -128,8 +130,13 @@ public sealed interface SliceRequest extends SliceMessage {
 
   record AskSeals(SealQuestion question) implements SliceRequest {}
 
+  /** For the lane's home. It gets no answer. */
+  record Testify(LaneId lane, Testimony testimony) implements SliceRequest {}
+
   default void writeTo(WireWriter out) {
     switch (this) {
+      case Testify(LaneId lane, Testimony testimony) ->
+          TestimonyCodec.write(testimony, SliceMessage.write(lane, out.number(8)));
       case AskSeals(SealQuestion question) -> question.write(out.number(7));
       case Attach(Census c, SliceConsumer consumer) -> {
         out.number(0).text(c.version()).text(c.configId()).number(c.uptimeMillis());
@@ -171,7 +178,7 @@ public sealed interface SliceRequest extends SliceMessage {
   }
 
   static SliceRequest readFrom(WireReader in) {
-    return switch (in.kind(8)) {
+    return switch (in.kind(9)) {
       case 0 -> readAttach(in);
       case 1 -> new StandBy(SliceConsumer.readFrom(in), in.flag(), in.hasMore() && in.flag());
       case 2 ->
@@ -185,7 +192,8 @@ public sealed interface SliceRequest extends SliceMessage {
       case 4 -> new Credit(in.count(), in.count());
       case 5 -> readRead(in);
       case 6 -> new Publish(in.count(), in.int64(), in.list(() -> PublishCodec.readDraft(in)));
-      default -> new AskSeals(SealQuestion.read(in));
+      case 7 -> new AskSeals(SealQuestion.read(in));
+      default -> new Testify(SliceMessage.readLane(in), TestimonyCodec.read(in));
     };
   }
 

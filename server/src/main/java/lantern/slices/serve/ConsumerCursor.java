@@ -6,6 +6,7 @@ import lantern.base.batch.AppliedLane;
 import lantern.base.cluster.LaneId;
 import lantern.base.log.Entry;
 import lantern.base.log.LogId;
+import lantern.base.log.Testimony;
 import lantern.base.peer.WireReader;
 import lantern.slices.message.SliceReply;
 import lantern.slices.message.SliceRequest;
@@ -23,6 +24,8 @@ final class ConsumerCursor {
 
   /** Slices of the entries through here have been sent. Null until it has a position. */
   private @Nullable LogId at;
+
+  private long term = Testimony.UNKNOWN_TERM;
 
   /** The epoch of {@link #at} had begun by then. */
   private long epochBeganByNanos;
@@ -108,8 +111,9 @@ final class ConsumerCursor {
         && at.epoch().equals(entry.epoch());
   }
 
-  void moveTo(LogId position) {
+  void moveTo(LogId position, long itsTerm) {
     at = position;
+    term = itsTerm;
   }
 
   /**
@@ -135,16 +139,22 @@ final class ConsumerCursor {
     }
     isLost = false;
     at = tip.id();
+    term = tip.term();
     told =
         new SliceReply.Position(
-            lane, at, marks.asOfNanos(at), true, Math.max(0, nowNanos - tip.epochBeganByNanos()));
+            lane,
+            at,
+            marks.asOfNanos(at),
+            true,
+            Math.max(0, nowNanos - tip.epochBeganByNanos()),
+            term);
     gateway.send(told, nowNanos);
   }
 
   /** Sends its position and lag, if they have changed. */
   void tell(LaneId lane, Watermarks marks, long nowNanos) {
     if (!isFollowing || isLost || at == null) return;
-    var position = new SliceReply.Position(lane, at, marks.asOfNanos(at), false, 0);
+    var position = new SliceReply.Position(lane, at, marks.asOfNanos(at), false, 0, term);
     if (!position.equals(told)) gateway.send(position, nowNanos);
     told = position;
   }

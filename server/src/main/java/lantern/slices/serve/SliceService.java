@@ -19,7 +19,7 @@ import lantern.base.batch.AppliedLane;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
-import lantern.base.log.LogId;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Metronome;
@@ -61,8 +61,7 @@ public final class SliceService implements Endpoint {
    * @param serves whether slices may be taken of a lane
    * @param consumers all that use the replica, through this service and any others
    * @param noteConsumersOfAll is told whether any of those needs a replica that has every lane
-   * @param dispute is told of a committed entry that a consumer has seen and the lane lacks, again
-   *     and again until the epoch ends
+   * @param dispute is told what a consumer knows that may show a rollback, again and again
    */
   public record Source(
       Topology topology,
@@ -79,7 +78,7 @@ public final class SliceService implements Endpoint {
       Predicate<LaneId> serves,
       Supplier<List<Attached>> consumers,
       Consumer<Boolean> noteConsumersOfAll,
-      BiConsumer<LaneId, LogId> dispute,
+      BiConsumer<LaneId, Testimony> dispute,
       SealDesk seals) {}
 
   /**

@@ -11,6 +11,7 @@ import lantern.base.batch.AppliedLane;
 import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.log.LogId;
+import lantern.base.log.Testimony;
 import lantern.base.peer.TaskQueue;
 import lantern.base.peer.WireReader;
 import lantern.slices.message.SliceReply;
@@ -100,7 +101,7 @@ final class Slicer {
     if (tip == null || tip.id().equals(levelAt)) return false;
     for (var follower : followers.values()) {
       follower.restartIfLost(id, tip, marks, nowNanos);
-      if (follower.maySkip() && isBehind(follower, tip.id())) follower.moveTo(tip.id());
+      if (follower.maySkip() && isBehind(follower, tip.id())) follower.moveTo(tip.id(), tip.term());
     }
     // Live gateways go first. Of the rest, the nearest is soonest done, and the furthest gathers
     // others on its way.
@@ -130,7 +131,9 @@ final class Slicer {
     var tip = followers.isEmpty() ? null : tip().orElse(null);
     if (tip == null) return;
     for (var follower : followers.values()) {
-      follower.entryThatIsLost(tip, marks).ifPresent(it -> source.dispute().accept(id, it));
+      follower
+          .entryThatIsLost(tip, marks)
+          .ifPresent(it -> source.dispute().accept(id, new Testimony.Missed(it)));
     }
   }
 
@@ -173,7 +176,7 @@ final class Slicer {
       return;
     }
     if (head.at().position() < at.position()) {
-      follower.moveTo(head.at());
+      follower.moveTo(head.at(), Testimony.UNKNOWN_TERM);
       follower.tell(id, marks, nowNanos);
       levelAt = null;
     }
@@ -240,7 +243,7 @@ final class Slicer {
               && follower.isJustBefore(parsed.entry())
               && gateway.hasRoom();
       consumers[gateway.slot] = takes ? gateway : null;
-      if (takes) follower.moveTo(logId);
+      if (takes) follower.moveTo(logId, parsed.entry().term());
       isTaken |= takes;
     }
     if (!isTaken) return;

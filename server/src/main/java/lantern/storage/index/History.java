@@ -204,7 +204,8 @@ final class History implements AutoCloseable {
     var newest = last;
     long expiredThrough = Math.max(expiredThrough(newest), lostThrough);
     return Optional.of(
-        new AppliedLane.Tip(newest.logId(), expiredThrough, runs.timeline().epochBeganByNanos()));
+        new AppliedLane.Tip(
+            newest.logId(), newest.term(), expiredThrough, runs.timeline().epochBeganByNanos()));
   }
 
   /** See {@link AppliedLane#head}. */

@@ -125,6 +125,48 @@ class SealDeskTest {
   }
 
   @Test
+  void aSealThatIsCarriedIsAskedAboutOnlyWhenItsEpochComesBack() {
+    List.of(at(1, 99), at(2, 1)).forEach(this::advanceTo);
+    var carrying = home.exchange(at(1, 99), "ann").orElseThrow();
+    advanceTo(at(3, 1));
+    carrying = desk.exchange(desk.read(carrying.text()).getFirst(), "ann").orElseThrow();
+    assertEquals(List.of(at(3, 1), at(2, 1), at(1, 99)), carrying.parts());
+
+    advanceTo(at(1, 10));
+
+    assertEquals(Optional.empty(), home.exchange(carrying, "ann"));
+    assertEquals(List.of(at(1, 10), at(1, 99)), home.ask(0).seals());
+  }
+
+  @Test
+  void aSealStaysShortHoweverManyEpochsItsHolderHasSeen() {
+    var held = at(1, 1);
+    advanceTo(held);
+
+    for (int epoch = 2; epoch < 100; epoch++) {
+      advanceTo(at(epoch, 1));
+      held = home.exchange(held, "ann").orElseThrow();
+    }
+
+    assertTrue(held.text().length() <= 1300);
+    assertEquals(List.of(at(99, 1), at(98, 1)), held.parts().subList(0, 2));
+  }
+
+  @Test
+  void sealsThatNeverStopWaitingAtMostDoubleTheQuestions() {
+    home.exchange(at(1, 5), "ann");
+    int questions = 0;
+
+    for (long nanos = 0; nanos < 800_000_000_000L; nanos += 10_000_000) {
+      if (!home.isQuestionDue(nanos)) continue;
+      home.ask(nanos);
+      questions++;
+    }
+
+    assertTrue(questions <= 2000, questions + " questions");
+  }
+
+  @Test
   void aUserWhoFloodsItKeepsNoWitnessOut() {
     IntStream.range(100, 10_000).forEach(position -> home.exchange(at(1, position), "mallory"));
     home.exchange(at(1, 5), "ann");

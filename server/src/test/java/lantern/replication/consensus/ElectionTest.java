@@ -25,6 +25,7 @@ import lantern.base.log.Lane;
 import lantern.base.log.LaneIndex;
 import lantern.base.log.MemoryLog;
 import lantern.base.log.Room;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Tape;
 import lantern.base.peer.WireReader;
 import lantern.base.topic.Epoch;
@@ -59,7 +60,9 @@ class ElectionTest {
   void aHomeThatWasRebuiltHasReplacedAnUndatedEpoch() {
     wallMillis = 1_800_000_000_000L;
     recoverWithIncarnations(2, 2);
-    assertTrue(a.hasReplaced(new Epoch(7)));
+    var change =
+        new Testimony.SawSwitch(new Epoch(7), Testimony.UNKNOWN_TERM, a.log.last().logId());
+    assertEquals(RollbackJudge.Finding.SOUND, RollbackJudge.ofRecovery(a).judge(change));
   }
 
   @Test

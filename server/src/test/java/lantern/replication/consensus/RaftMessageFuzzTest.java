@@ -12,6 +12,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.Room;
+import lantern.base.log.Testimony;
 import lantern.base.peer.WireReader;
 import lantern.base.topic.Epoch;
 import lantern.replication.history.Lineage;
@@ -42,7 +43,10 @@ class RaftMessageFuzzTest {
                     new RegionPolicy.Upkeep(
                         new Retention.Policy(Duration.ofMinutes(10), Duration.ofMinutes(30)),
                         List.of(new Region("lisbon"))))),
-            new RaftMessage.Dispute(entry.logId()))
+            new RaftMessage.Dispute(new Testimony.Missed(entry.logId())),
+            new RaftMessage.Dispute(new Testimony.Saw(entry.logId(), 7)),
+            new RaftMessage.Dispute(new Testimony.SawEnd(entry.epoch(), 5, 7)),
+            new RaftMessage.Dispute(new Testimony.SawSwitch(entry.epoch(), 7, entry.logId())))
         .map(message -> message.encode(0));
   }
 

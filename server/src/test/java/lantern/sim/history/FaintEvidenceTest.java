@@ -2,8 +2,10 @@ package lantern.sim.history;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -27,7 +29,11 @@ class FaintEvidenceTest {
   private Topic topic;
 
   private void begin(Integer... replicas) {
-    world = SealTraffic.takeSeals(new World(Settings.of(replicas).withLanes(1), 1));
+    begin(Settings.of(replicas));
+  }
+
+  private void begin(Settings settings) {
+    world = SealTraffic.takeSeals(new World(settings.withLanes(1), 1));
     world.runFor(ofMinutes(1)).settle().runFor(ofSeconds(5)).judge.historyIsLost = true;
     home = world.in(0);
     topic = world.topicsOf(world.topology.lanes().getFirst()).getLast();
@@ -79,7 +85,6 @@ class FaintEvidenceTest {
   }
 
   @Test
-  @KnownBug("gateway-forgets-its-evidence")
   void soDoesOneThatFirstReturnsToAReplicaWhichIsSplitOff() {
     begin(3);
     var gateway = List.of(world.addGateway(topic.home()));
@@ -101,7 +106,38 @@ class FaintEvidenceTest {
   }
 
   @Test
-  @KnownBug("gateway-of-a-later-epoch-is-no-witness")
+  void orReturnsOnceItsPositionHasExpired() {
+    begin(Settings.of(3).withRetention(ofSeconds(10), ofMinutes(30)));
+    var gateway = world.addGateway(topic.home());
+    var snapshots = snapshots();
+    var lost = store();
+    Runnable mend = world.runFor(ofSeconds(5)).cut(List.of(gateway), home);
+    goBack(snapshots, Machine::restoreBlocks);
+    world.runFor(ofSeconds(90));
+
+    mend.run();
+
+    assertEpochEnds(lost);
+  }
+
+  @Test
+  void aGatewayOfAnotherRegionIsAWitnessToo() {
+    begin(3, 1);
+    var far = world.in(1).getFirst();
+    world.addGateway(far.region);
+    var snapshots = snapshots();
+    var farSnapshot = far.snapshot();
+    var lost = store();
+    world.runFor(ofSeconds(5));
+
+    far.cutPower().restoreBlocks(farSnapshot);
+    goBack(snapshots, Machine::restoreBlocks);
+    far.start();
+
+    assertEpochEnds(lost);
+  }
+
+  @Test
   void aGatewayEndsAnEpochThatSnapshotsBroughtBack() {
     begin(3);
     world.addGateway(topic.home());
@@ -116,24 +152,96 @@ class FaintEvidenceTest {
   }
 
   @Test
-  @KnownBug("seal-misses-a-second-restore")
+  void thoughItStartedInTheLaterOne() {
+    begin(3);
+    var snapshots = snapshots();
+    var lost = store();
+    goBack(snapshots(), Machine::restore);
+    world.addGateway(topic.home());
+    world.settle().runFor(ofSeconds(2));
+
+    goBack(snapshots, Machine::restoreBlocks);
+
+    assertEpochEnds(lost);
+  }
+
+  @Test
+  void aGatewayThatSawARebuildUnderASlowClockEndsNothingAtTheNextPowerCut() {
+    begin(1);
+    world.addGateway(topic.home());
+    world.settle().runFor(ofSeconds(2));
+    rebuildUnderASlowClock();
+    startHome();
+    var rebuilt = store();
+
+    goBack(snapshots(), (_, _) -> {});
+    world.runFor(ofSeconds(70));
+
+    assertEquals(rebuilt.epoch(), store().epoch());
+  }
+
+  @Test
   void aSealShowsSnapshotsThatAreRestoredASecondTime() {
     assertASealEndsTheEpochAfter(snapshots -> goBack(snapshots, Machine::restore));
   }
 
   @Test
-  @KnownBug("seal-misses-a-second-restore")
   void orThatFollowARebuild() {
     assertASealEndsTheEpochAfter(snapshots -> goBack(snapshots, (it, _) -> it.wipe()));
   }
 
   @Test
-  @KnownBug("seals-miss-some-rollbacks")
   void orThatAreFourEpochsOld() {
     assertASealEndsTheEpochAfter(
         _ -> {
           for (int i = 0; i < 4; i++) goBack(snapshots(), Machine::restore);
         });
+  }
+
+  @Test
+  void soDoesOneWhoseHolderCameOnlyTwelveEpochsLater() {
+    begin(3);
+    var snapshots = snapshots();
+    var lost = store();
+    world.runFor(ofSeconds(1));
+    for (int i = 0; i < 12; i++) goBack(snapshots(), Machine::restore);
+    var witness = new SealBearer(world, topic.home()).exchangeAt(home.getFirst());
+    goBack(snapshots, Machine::restoreBlocks);
+
+    witness.exchangeAt(home.getFirst());
+
+    assertEpochEnds(lost);
+  }
+
+  /** Its key is one that the snapshots never had, as a forger's would be. */
+  @Test
+  @KnownBug("seals-miss-some-rollbacks")
+  void orOnlyAfterARebuild() {
+    begin(3);
+    var snapshots = snapshots();
+    var lost = store();
+    goBack(snapshots, (it, _) -> it.wipe());
+    var witness = new SealBearer(world, topic.home()).exchangeAt(home.getFirst());
+    goBack(snapshots, Machine::restoreBlocks);
+
+    witness.exchangeAt(home.getFirst());
+
+    assertEpochEnds(lost);
+  }
+
+  @Test
+  void soDoesThatOfAPageWhichStayedThroughTheRebuild() {
+    begin(3);
+    world.view(List.of(topic), home);
+    var snapshots = snapshots();
+    var lost = store();
+    world.runFor(ofSeconds(35));
+    goBack(snapshots, (it, _) -> it.wipe());
+    world.runFor(ofSeconds(90));
+
+    goBack(snapshots, Machine::restoreBlocks);
+
+    assertEpochEnds(lost);
   }
 
   @Test
@@ -158,19 +266,48 @@ class FaintEvidenceTest {
   }
 
   @Test
-  @KnownBug("slow-clock-hides-a-rollback")
   void anotherRegionShowsSnapshotsFromBeforeARebuildUnderASlowClock() {
+    assertARegionSeesPastASlowClock();
+  }
+
+  private void assertARegionSeesPastASlowClock() {
     begin(1, 1);
-    var only = home.getFirst();
     var snapshots = snapshots();
     var lost = store();
-    only.wipe().wallBehindMillis = ofMinutes(1).toMillis();
-    world.settle();
-    only.kill().wallBehindMillis = 0;
+    rebuildUnderASlowClock();
 
     goBack(snapshots, Machine::restoreBlocks);
 
     assertEpochEnds(lost);
+  }
+
+  @Test
+  void itDoesSoBeforeTheHomeCommitsAnything() {
+    assertARegionSeesPastASlowClock();
+
+    assertNull(world.counts.get("epochs ended by a witness"), "a leader ended it, and no recovery");
+  }
+
+  @Test
+  void orLaterIfItWasCutOff() {
+    begin(1, 1);
+    var snapshots = snapshots();
+    var lost = store();
+    rebuildUnderASlowClock();
+    Runnable mend = world.isolate(home);
+    goBack(snapshots, Machine::restoreBlocks);
+
+    mend.run();
+
+    assertEpochEnds(lost);
+  }
+
+  /** It leaves the home's only replica stopped, with its clock set right. */
+  private void rebuildUnderASlowClock() {
+    var only = home.getFirst();
+    only.wipe().wallBehindMillis = ofMinutes(1).toMillis();
+    world.settle();
+    only.kill().wallBehindMillis = 0;
   }
 
   @Test

@@ -90,6 +90,29 @@ class SealTest {
   }
 
   @Test
+  void itKeepsItsSealIfItReturnsWhileTheHomeIsCutOff() {
+    begin(1, 1);
+    var far = world.in(1).getFirst();
+    var gateway = world.addGateway(far.region);
+    world.view(List.of(topic), List.of(gateway));
+    var snapshots = snapshots();
+    var lost = store();
+    world.runFor(ofSeconds(30));
+    gateway.kill(true);
+    goBack(snapshots, Machine::restoreBlocks);
+    new SealBearer(world, topic.home()).exchangeAt(far);
+    Runnable mend = world.isolate(home);
+    gateway.start();
+    world.runFor(ofSeconds(15));
+
+    gateway.kill(true).start();
+    mend.run();
+    world.runFor(ofSeconds(15));
+
+    assertNotEquals(lost.epoch(), store().epoch());
+  }
+
+  @Test
   void soIsAPublisherOnAReplicaThatReachesTheHomeOnlyThroughANeighbour() {
     begin(1, 3);
     var remote = world.in(1).getLast();

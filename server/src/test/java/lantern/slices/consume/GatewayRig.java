@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import lantern.base.admission.Draft;
@@ -17,6 +19,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.cluster.Voters;
+import lantern.base.log.Testimony;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Metronome;
@@ -167,6 +170,7 @@ public final class GatewayRig {
     /** Of what it sends. */
     long bytesPerMilli = Long.MAX_VALUE / 2;
 
+    final Set<Testimony> testimonies = new HashSet<>();
     long sentBytes;
     private boolean isDead;
 
@@ -188,7 +192,7 @@ public final class GatewayRig {
               _ -> keepsItsLane && fitness != Fitness.NOT_READY,
               List::of,
               _ -> {},
-              (_, _) -> {},
+              (_, testimony) -> testimonies.add(testimony),
               new SealDesk(topology.regions()));
       this.service = new SliceService(source, Metronome.of(topology, HOME), () -> {}, nowNanos);
     }

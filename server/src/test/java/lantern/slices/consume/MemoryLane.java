@@ -86,7 +86,8 @@ final class MemoryLane implements AppliedLane {
 
   @Override
   public Optional<Tip> tip() {
-    return Optional.of(new Tip(log.getLast().logId(), expiredThrough, epochBeganNanos))
+    return Optional.of(
+            new Tip(log.getLast().logId(), log.getLast().term(), expiredThrough, epochBeganNanos))
         .filter(_ -> isAvailable);
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.OptionalLong;
+import lantern.base.log.Testimony;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics.Change;
@@ -129,6 +130,18 @@ class UpstreamTest extends WatchingGateway {
     first.kill();
     rig.run(100);
     assertEquals(List.of(new Change.Jumped(BOARD, at(1))), rig.changes);
+  }
+
+  /** A gateway of 0.6.0 keeps no evidence of its own. */
+  @Test
+  void theReplicaItselfThenDisputesTheEpoch() {
+    first.topics.publish(QUIET, 1);
+    second.topics.publish(BOARD, 1);
+    rig.run(100);
+    first.kill();
+    rig.run(200);
+
+    assertTrue(second.testimonies.stream().anyMatch(Testimony.Missed.class::isInstance));
   }
 
   @Test

@@ -1,0 +1,15 @@
+# A page that held the proof of a rollback skipped an event first
+
+**Found by** the model that wrote seals.
+
+**How it showed.** A page returned to a home that had gone back. It was sent the event after its cursor and said `live`, and was reset only a second or two later.
+
+**Cause.** Its subscriptions did not wait for its seal.
+
+**Fix.** [They wait](../../design/seals.md#while-a-pages-seal-waits), and the page is not `live` meanwhile. A desk asks sooner while seals wait, from an allowance that at most doubles its questions.
+
+Both waits have an end, of 5 s and 10 s. A home with no key gives no verdict, and neither does one whose events arrive while no publish can reach it. A region that is cut off serves at once, as it must. In those cases a witness can still be sent an event before its reset.
+
+**Test.** `AwaitedVerdictTest`, and the last test of `clients/test/seals.test.ts` on real processes.
+
+**Cost.** A page that comes to a process which has not seen its seal, as just after that process has started, waits for the verdict. Sessions look twice a second, so that takes at least until the next look. A process that has held the seal's entries answers at once, as before.
