@@ -1,11 +1,21 @@
-# A home of two can be left with lanes of two formations
+# A lane had no leader beside a copy from another formation
 
-This bug is open.
+This covers `lanes-of-two-formations` and `stray-holds-up-forming`.
 
-**Found by** the simulator: seed 53, at ca4a2ab9. `FormationTest.aHomeOfTwoRecoversFromBackupsOfTwoFormations` shows it, and is marked.
+**Found by** the simulator, most lately in seed 649 of `faults` at b0444118.
 
-**How it shows.** A home of two had lost its disks several times. Its replicas came back with different histories of lane 0, and the second gave way. Lane 1 was empty on the first, and the second still had its own. That lane then elected nobody. No wrong answer was given, and the first replica's status says what to do.
+**How it showed.** A home of two came back on backups of two formations. The later backup had only the first lane. That lane worked, and the second never had a leader.
 
-**Cause,** read from the final state and the code. An empty lane refuses a log whose root is not that of the replica's other lanes, unless most voters hold it. One of two is not most. The other replica's log is the newer, so it will not vote for the empty one either.
+**Cause.** The older copy gave way in the first lane, since it met a leader there. In the second lane its neighbour was empty, and an empty lane gives no vote to a log of another formation. The older log refused the empty one in turn.
 
-**Not built.** A replica that gives way in one lane could drop its other lanes of the same root. That deletes events with no order, so it needs a proof first.
+**Fix.** When one lane of a copy gives way to another formation, so does each of its other lanes of that root, if it is suspect too and every neighbour has said that it has no entry there.
+
+**Wrong guesses.** The seed was first blamed on the fixes to the hold, which were taken back for it. They had only shifted its timing. A rule that drops any suspect lane whose root is not a working lane's was rejected: a region can rightly hold lanes of two roots, and a later restore would then lose one.
+
+**Tests.** `FormationTest.aHomeOfTwoRecoversFromBackupsOfTwoFormations`, and `aStrayCopyWinsNoLaneThatItsRegionHasYetToFormAndHoldsNoneUp`. The second replaces a test that required the lane to stay empty, which was the fault. It now requires that the lane works, in an epoch that is not the stray's.
+
+**Cost.** None. A folder that only looks rebooted still waits for an operator, as does a copy that crashes between two lanes. Both keep their data.
+
+## Seed 1366
+
+That seed failed beside 649, with "a cursor has an epoch of its lane". The fault was the judge's. A new home's first entry was committed only by the next epoch's leader. Another region copied just that entry, and told a watcher, truly, that the topic was unused as of it. The judge had recorded only the newer epoch. It now records both, in order, and holds each to its own entries.

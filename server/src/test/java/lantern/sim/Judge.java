@@ -85,7 +85,7 @@ public final class Judge implements Watcher, AutoCloseable {
     if (historyIsLost || strayEpochs.contains(newest.epoch())) return;
     if (!committedIn.containsKey(newest.chain())) {
       var fresh = batches.endingWith(newest, entry -> !committedIn.containsKey(entry.chain()));
-      var truth = truthFor(lane, newest.epoch(), fresh.getFirst());
+      var truth = truthFor(lane, newest.epoch(), fresh);
       for (var entry : fresh) {
         commit(lane, truth, entry, !entry.epoch().equals(newest.epoch()));
         // A leader acknowledges its last entries of one epoch once the next has committed them.
@@ -101,19 +101,25 @@ public final class Judge implements Watcher, AutoCloseable {
     while (reached.size() < newest.position()) reached.add(world.time.nowNanos());
   }
 
-  /** A new epoch starts with whatever its first entry follows. */
-  private Truth truthFor(LaneId lane, Epoch epoch, Entry next) {
+  /** An epoch whose entries only a later one has committed is part of the lane's history too. */
+  private Truth truthFor(LaneId lane, Epoch epoch, List<Entry> fresh) {
     var epochs = epochs(lane);
     if (epochs.containsKey(epoch)) return epochs.get(epoch);
     if (!epochs.isEmpty()) {
       require(lostHomes.contains(lane.home()), "the epoch stays while the history does");
       world.count("new epochs after a loss");
     }
+    for (var entry : fresh) epochs.computeIfAbsent(entry.epoch(), _ -> truthBefore(entry));
+    epochs.put(epoch, truthBefore(fresh.getFirst()));
+    return epochs.get(epoch);
+  }
+
+  /** A new epoch starts with whatever its first entry follows. */
+  private Truth truthBefore(Entry next) {
     var truth = new Truth();
     for (var kept : batches.endingWith(next, _ -> true)) {
       if (kept.position() < next.position()) record(truth, kept);
     }
-    epochs.put(epoch, truth);
     return truth;
   }
 

@@ -189,6 +189,17 @@ final class DivergentLogs {
         && !group.configuration().holdsForMajority(voter -> rootOf(voter).equals(theirs));
   }
 
+  /** This log's root, if a neighbour's has another. */
+  Optional<Lineage> rootUnlike(ReplicaId id) {
+    var own = ownLineage().root();
+    return rootOf(id).filter(theirs -> !theirs.equals(own)).map(_ -> own);
+  }
+
+  /** Whether this log is a copy, and every neighbour has said that it has no entry of the lane. */
+  boolean isLoneCopy() {
+    return version.isSuspect && !hasAnyLog() && host.neighbours.stream().allMatch(this::hasHeard);
+  }
+
   /** Whether a neighbour is in reach, and has said what it holds. */
   boolean hasHeard(ReplicaId id) {
     return current(id).isPresent();

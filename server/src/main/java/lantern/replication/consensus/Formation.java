@@ -125,6 +125,16 @@ final class Formation {
     return groups.stream().filter(Formation::hasLog).map(Formation::rootOf).collect(toSet());
   }
 
+  /**
+   * One lane of a copied folder has given way to another formation. Its other lanes go too, where
+   * that formation has yet to start them: they would meet no leader, and keep any from being
+   * elected.
+   */
+  void giveUp(Lineage root, long nowNanos) {
+    for (var group : groups)
+      if (rootOf(group).equals(root) && group.rivals.isLoneCopy()) group.giveWay(nowNanos);
+  }
+
   /** What to do, if the region is waiting for an order or may be. */
   Optional<String> trouble(List<ReplicaId> away) {
     if (isOrdered() || isAnyLogInReach()) return Optional.empty();

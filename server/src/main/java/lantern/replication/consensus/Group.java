@@ -129,9 +129,14 @@ final class Group {
       send(leader, refusal(), nowNanos);
     } else if (rivals.givesWayTo(leader, true)) {
       send(leader, Dispute.ofEnd(lane), nowNanos);
-      lane.yieldToOtherHistory();
-      refresh(nowNanos);
+      rivals.rootUnlike(leader).ifPresent(root -> host.formation.giveUp(root, nowNanos));
+      giveWay(nowNanos);
     }
+  }
+
+  void giveWay(long nowNanos) {
+    lane.yieldToOtherHistory();
+    refresh(nowNanos);
   }
 
   /** The leader that it follows has shown that it lacks an entry which has committed here. */

@@ -17,6 +17,7 @@ import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
 import lantern.sim.Machine;
@@ -224,25 +225,17 @@ class FormationTest {
   }
 
   @Test
-  void aStrayCopyWinsNoLaneThatItsRegionHasYetToForm() {
-    meetAPartlyFormedRegion(Machine::restore);
+  void aStrayCopyWinsNoLaneThatItsRegionHasYetToFormAndHoldsNoneUp() {
+    var drilled = startAStrayInAPartlyFormedRegion(Machine::restore);
+
+    store(rest.getFirst());
+    world.settle();
+    home.forEach(it -> assertNotEquals(drilled, it.logs.get(lane(1)).last().epoch()));
   }
 
   @Test
   void norDoesAStrayThatLooksRebooted() {
-    meetAPartlyFormedRegion(Machine::restoreBlocks);
-  }
-
-  @Test
-  @KnownBug("stray-holds-up-forming")
-  void twoSoundReplicasOfThreeFormTheirOtherLanesBesideAStray() {
-    startAStrayInAPartlyFormedRegion(Machine::restore);
-
-    store(rest.getFirst());
-  }
-
-  private void meetAPartlyFormedRegion(BiConsumer<Machine, Machine.Snapshot> restore) {
-    startAStrayInAPartlyFormedRegion(restore);
+    startAStrayInAPartlyFormedRegion(Machine::restoreBlocks);
 
     rest.forEach(it -> assertEquals(0, it.logs.get(lane(1)).last().position()));
     assertSays(
@@ -251,12 +244,16 @@ class FormationTest {
     world.settle();
   }
 
-  private void startAStrayInAPartlyFormedRegion(BiConsumer<Machine, Machine.Snapshot> restore) {
+  /** Returns the epoch of the stray's second lane. */
+  private Epoch startAStrayInAPartlyFormedRegion(BiConsumer<Machine, Machine.Snapshot> restore) {
     create(Settings.of(3));
     world.judge.historyIsLost = true;
     Machine.Snapshot drilled;
+    Epoch epoch;
     try (var apart = new World(world.settings, 2)) {
-      drilled = apart.runFor(ofMinutes(60)).settle().machine(first.id).kill().snapshot();
+      var stray = apart.runFor(ofMinutes(60)).settle().machine(first.id);
+      epoch = stray.logs.get(lane(1)).last().epoch();
+      drilled = stray.kill().snapshot();
     }
     home.forEach(Machine::start);
     world.runFor(ofSeconds(2)).orders.give(false, home);
@@ -268,10 +265,10 @@ class FormationTest {
 
     home.forEach(Machine::start);
     world.runFor(ofSeconds(10));
+    return epoch;
   }
 
   @Test
-  @KnownBug("lanes-of-two-formations")
   void aHomeOfTwoRecoversFromBackupsOfTwoFormations() {
     create(Settings.of(2));
     form();
