@@ -27,7 +27,6 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
 | Refusals for a missed window are not counted | One run, on one replica | None has been written yet |
 | A simulated run of config changes does not end | `scripts/simulate 7310003 1 configs` waits for the lock in `FloorFile.storeLanes`. A simulated worker has probably stopped in an fsync while it holds that, which would be a fault of the simulator alone | A test of it would hang |
-| Two random seeds failed at b0444118 | In 649 some replica never became ready. In 1366 a watcher was given an epoch that its lane never had | Neither was traced. 944f715b was taken back, which may only have shifted their timing. Play them at that commit |
 
 ## Tests that show less than was seen
 

@@ -17,5 +17,3 @@ One case is fixed. The other is open, as `outage-joins-two-cuts`.
 **Cost.** Events are held for a region that really is away for `max_hold` and the length of the home's outages.
 
 **Still open.** A cut that began before the outage, and healed during it, is never ended in the log. If the region is cut off again before the home works, the two cuts count as one, and the second gets only what the first left of `max_hold`. Only a survivor can know that the link healed, so a fix needs both that the reports reach it and that it tells the next leader. The test is marked.
-
-**Open again.** The fix, 944f715b, was taken back after [two seeds failed](../open-bugs-with-no-test.md) with it. It is not known to be their cause. The tests are marked.

@@ -11,5 +11,3 @@
 **Test.** `WholeHoldTest.thoughItsDiskHasLongBeenNearlyFull`.
 
 **Cost.** None.
-
-**Open again.** The fix, 944f715b, was taken back after [two seeds failed](../open-bugs-with-no-test.md) with it. It is not known to be their cause. The tests are marked.

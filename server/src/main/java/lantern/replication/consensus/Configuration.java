@@ -34,6 +34,7 @@ import lantern.replication.history.Lineage;
  * @param changes how often a voter has been added or removed.
  * @param sealKey only the first lane has one. It goes back with any snapshot, and stays the same.
  * @param condemned see {@link CondemnedEpochs}
+ * @param outages the time that counts towards no absence
  */
 record Configuration(
     SortedMap<ReplicaId, Voter> voters,
@@ -43,7 +44,8 @@ record Configuration(
     long changes,
     LoggedLevel level,
     SealKey sealKey,
-    List<Epoch> condemned) {
+    List<Epoch> condemned,
+    Outages outages) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
    *     because no earlier incarnation needs ruling out: every replica took part in the election,
@@ -62,7 +64,15 @@ record Configuration(
     var voters = new TreeMap<ReplicaId, Voter>();
     ids.forEach(id -> voters.put(id, Voter.VACANT));
     return new Configuration(
-        voters, List.of(), root, List.of(), 0, LoggedLevel.OF_EMPTY_LOG, SealKey.NONE, List.of());
+        voters,
+        List.of(),
+        root,
+        List.of(),
+        0,
+        LoggedLevel.OF_EMPTY_LOG,
+        SealKey.NONE,
+        List.of(),
+        Outages.NONE);
   }
 
   /** Earlier releases wrote fewer of the parts that follow the voters. */
@@ -76,8 +86,9 @@ record Configuration(
     var level = in.hasMore() ? LoggedLevel.read(in) : LoggedLevel.BASE;
     var sealKey = in.hasMore() ? SealKey.read(in) : SealKey.NONE;
     List<Epoch> condemned = in.hasMore() ? in.packed(() -> new Epoch(in.int64())) : List.of();
+    var outages = in.hasMore() ? Outages.read(in) : Outages.NONE;
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, condemned);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
@@ -99,9 +110,11 @@ record Configuration(
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
     out.packed(removed, id -> out.text(id.name())).number(changes);
     level.write(out);
-    boolean goesOn = !condemned.isEmpty();
+    boolean hasOutages = !outages.equals(Outages.NONE);
+    boolean goesOn = hasOutages || !condemned.isEmpty();
     if (goesOn || !sealKey.equals(SealKey.NONE)) sealKey.write(out);
     if (goesOn) out.packed(condemned, it -> out.int64(it.value()));
+    if (hasOutages) outages.write(out);
     return out.toBytes();
   }
 
@@ -156,7 +169,8 @@ record Configuration(
         has(id) ? changes : changes + 1,
         level,
         sealKey,
-        condemned);
+        condemned,
+        outages);
   }
 
   /**
@@ -167,26 +181,32 @@ record Configuration(
     changed.remove(id);
     var former = Stream.concat(removed.stream().filter(isListed), Stream.of(id)).toList();
     return new Configuration(
-        changed, absences, lineage, former, changes + 1, level, sealKey, condemned);
+        changed, absences, lineage, former, changes + 1, level, sealKey, condemned, outages);
   }
 
   Configuration with(List<Absence> absences) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, condemned);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
   }
 
   Configuration with(LoggedLevel level) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, condemned);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
   }
 
   Configuration with(SealKey sealKey) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, condemned);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
+  }
+
+  Configuration with(Outages outages) {
+    return new Configuration(
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
   }
 
   Configuration condemning(List<Epoch> epochs) {
-    return new Configuration(voters, absences, lineage, removed, changes, level, sealKey, epochs);
+    return new Configuration(
+        voters, absences, lineage, removed, changes, level, sealKey, epochs, outages);
   }
 
   /** For the first entry of a recovery or of a new epoch, which follows {@code last}. */
@@ -199,6 +219,7 @@ record Configuration(
         changes,
         level,
         sealKey,
-        condemned);
+        condemned,
+        outages);
   }
 }

@@ -50,6 +50,9 @@ final class Leader implements Role, Appender {
   /** The local time at which the lane's clock read 0. */
   private final long clockZeroNanos;
 
+  /** The configuration catches up with these once the lane works again. */
+  private Outages outages;
+
   private Entry written;
   private long writtenAtNanos;
   private long committedAtNanos;
@@ -73,6 +76,7 @@ final class Leader implements Role, Appender {
     this.electedAtNanos = nowNanos;
     this.committedAtNanos = nowNanos;
     this.reviewAtNanos = nowNanos;
+    this.outages = group.configuration().outages();
     this.written = log.last();
     this.clockZeroNanos = group.grewAtNanos() - MILLISECONDS.toNanos(written.clockMillis());
   }
@@ -85,7 +89,9 @@ final class Leader implements Role, Appender {
     var leader = new Leader(group, nowNanos);
     group.become(leader);
     var configuration = group.configuration();
-    if (configuration.removed().isEmpty()) leader.noOp(leader.written.epoch(), nowNanos);
+    boolean endsOutage = !leader.outagesAt(nowNanos).equals(leader.outages);
+    if (configuration.removed().isEmpty() && !endsOutage)
+      leader.noOp(leader.written.epoch(), nowNanos);
     else leader.reconfigure(configuration, leader.written.epoch(), nowNanos);
   }
 
@@ -181,7 +187,10 @@ final class Leader implements Role, Appender {
     var absences =
         host.retention.absences(
             group.lane.id().number(), configuration.absences(), clockMillis(nowNanos), nowNanos);
-    return absences.equals(configuration.absences())
+    // While every commit is as slow as an outage, recording each would leave no room for a batch.
+    boolean isOutageOver =
+        !outages.equals(configuration.outages()) && outagesAt(nowNanos).equals(outages);
+    return absences.equals(configuration.absences()) && !isOutageOver
         ? Optional.empty()
         : Optional.of(configuration.with(absences));
   }
@@ -201,6 +210,12 @@ final class Leader implements Role, Appender {
             && configuration.sealKey().equals(SealKey.NONE)
             && host.levels.allows(FeatureLevel.RELEASE_0_6);
     return needsOne ? Optional.of(configuration.with(SealKey.draw(host.random))) : Optional.empty();
+  }
+
+  /** As they would stand if an entry were written now. */
+  private Outages outagesAt(long nowNanos) {
+    long horizonMillis = host.retention.longestHoldMillis();
+    return outages.after(written.clockMillis(), clockMillis(nowNanos), horizonMillis);
   }
 
   private long clockMillis(long nowNanos) {
@@ -318,14 +333,16 @@ final class Leader implements Role, Appender {
   }
 
   private void reconfigure(Configuration configuration, Epoch epoch, long nowNanos) {
-    var next = configuration.with(configuration.level().updated(host.levels));
+    var next =
+        configuration.with(configuration.level().updated(host.levels)).with(outagesAt(nowNanos));
     append(Entry.Kind.CONFIGURATION, epoch, 0, next.encode(), nowNanos);
   }
 
   private Entry append(Entry.Kind kind, Epoch epoch, int eventCount, byte[] body, long nowNanos) {
     long clockMillis = clockMillis(nowNanos);
     var absences = group.configuration().absences();
-    var limits = host.retention.limits(group.lane, absences, clockMillis, nowNanos);
+    outages = outagesAt(nowNanos);
+    var limits = host.retention.limits(group.lane, absences, outages, clockMillis, nowNanos);
     var stamp =
         new Entry.Stamp(
             epoch,

@@ -72,6 +72,7 @@ final class Receipts {
 
   void heard(long position, RegionRoom room, long nowNanos) {
     boolean isBack = nowNanos - heardAtNanos > SILENT_NANOS;
+    boolean hasGained = wasHeard && !isBack && position > furthestThrough;
     heardAtNanos = nowNanos;
     wasHeard = true;
     if (position > furthestThrough) advancedAtNanos = nowNanos;
@@ -90,7 +91,8 @@ final class Receipts {
         confirmed.add(sample);
     }
     age(nowNanos);
-    if (room.cannotStore()) return;
+    // A disk counts as full well before it stops taking entries.
+    if (room.cannotStore() && !hasGained) return;
     wasPresent = true;
     presentAtNanos = nowNanos;
     presentThrough = confirmedThrough;
@@ -114,7 +116,7 @@ final class Receipts {
     return confirmedThrough;
   }
 
-  /** How far it had confirmed when it was last present. A full disk may go on storing a while. */
+  /** How far it had confirmed when it was last present. */
   long presentThrough() {
     return presentThrough;
   }

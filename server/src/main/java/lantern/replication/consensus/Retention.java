@@ -154,7 +154,9 @@ public final class Retention {
       if (absence != null) {
         absences.add(absence);
       } else if (isStalled || receipts.isAbsent(nowNanos)) {
-        long sinceMillis = clockMillis - NANOSECONDS.toMillis(receipts.absentNanos(nowNanos));
+        // A working leader would have recorded a longer one, so the silence was the home's.
+        long absentNanos = Math.min(receipts.absentNanos(nowNanos), Receipts.SILENT_NANOS);
+        long sinceMillis = clockMillis - NANOSECONDS.toMillis(absentNanos);
         absences.add(new Absence(region, sinceMillis, receipts.presentThrough()));
       }
     }
@@ -172,12 +174,15 @@ public final class Retention {
    * once. Its next hold starts there, so the log then stands still for it to be copied. If expiry
    * crept on instead, it would overtake each snapshot that the region began.
    */
-  Limits limits(Lane lane, List<Absence> absences, long clockMillis, long nowNanos) {
+  Limits limits(
+      Lane lane, List<Absence> absences, Outages outages, long clockMillis, long nowNanos) {
     var byRegion = receiptsOf(lane.id().number(), nowNanos);
     boolean holds = !isShortOfDisk(byRegion, nowNanos);
     var log = lane.log();
     long reached = log.committedThrough();
     long expired = reached;
+    long holdsFromMillis = outages.countBack(clockMillis, policy.maxHold.toMillis());
+    long overdueBeforeMillis = outages.countBack(clockMillis, longestHoldMillis());
     for (var each : byRegion.entrySet()) {
       var receipts = each.getValue();
       long has = receipts.confirmedThrough();
@@ -185,14 +190,14 @@ public final class Retention {
       var absence = absenceOf(each.getKey(), absences);
       if (absence != null) {
         long absentMillis = clockMillis - absence.sinceClockMillis();
-        if (absentMillis > policy.maxHold.toMillis() && !receipts.isPresent(nowNanos)) continue;
+        if (absence.sinceClockMillis() < holdsFromMillis && !receipts.isPresent(nowNanos)) continue;
         has = Math.max(has, absence.receivedThrough());
         if (absentMillis >= policy.safeRetention().toMillis()) {
           had = Math.max(had, absence.receivedThrough());
         }
       }
       boolean isAway = !each.getKey().equals(home);
-      if (!isAway || !isOverdue(receipts, absence, log, clockMillis, nowNanos)) {
+      if (!isAway || !isOverdue(receipts, absence, log, overdueBeforeMillis, nowNanos)) {
         reached = Math.min(reached, has);
       }
       boolean isUnheard = absence != null || !topology.keeps(each.getKey(), home);
@@ -221,13 +226,17 @@ public final class Retention {
    * Not if its position is unknown: the log may have been held back by another.
    */
   private boolean isOverdue(
-      Receipts receipts, @Nullable Absence absence, LaneLog log, long clockMillis, long nowNanos) {
+      Receipts receipts, @Nullable Absence absence, LaneLog log, long beforeMillis, long nowNanos) {
     long known =
         Math.max(receipts.furthestThrough(), absence == null ? 0 : absence.receivedThrough());
     if (!receipts.isHeard(nowNanos) && (absence == null || known == 0)) return false;
     long has = Math.max(known, log.last().reachedThrough());
-    return receipts.pastHold.beginBefore(
-        clockMillis - LAG_MILLIS - policy.maxHold.toMillis(), has, log);
+    return receipts.pastHold.beginBefore(beforeMillis, has, log);
+  }
+
+  /** How long a region may seem to lack an event, and still count. */
+  long longestHoldMillis() {
+    return LAG_MILLIS + policy.maxHold.toMillis();
   }
 
   /** Receipts are bare positions, so they end with the history that they were given for. */

@@ -30,7 +30,6 @@ class WholeHoldTest {
   private final List<Machine> majority = home.subList(1, 3);
 
   @Test
-  @KnownBug("nearly-full-disk-spends-the-hold")
   void thoughItsDiskHasLongBeenNearlyFull() {
     var disk = world.machines.getLast().disk;
     disk.volume.claimedFree = _ -> 900L << 20;
@@ -41,7 +40,6 @@ class WholeHoldTest {
   }
 
   @Test
-  @KnownBug("home-outage-spends-the-hold")
   void thoughTheHomeHadNoMajorityForLongerThanThat() {
     majority.forEach(Machine::kill);
     world.runFor(MAX_HOLD.plusSeconds(10));
@@ -50,7 +48,6 @@ class WholeHoldTest {
   }
 
   @Test
-  @KnownBug("home-outage-spends-the-hold")
   void orForHalfAsLong() {
     world.runFor(ofSeconds(10));
     majority.forEach(Machine::kill);
