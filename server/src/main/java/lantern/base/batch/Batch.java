@@ -74,6 +74,7 @@ public final class Batch {
   record Blob(byte[] entry, int offset, int length, boolean isCompressed) {}
 
   private final Entry entry;
+  private final long timeMillis;
   private final long dictionaryPosition;
   private final Optional<Blob> dictionary;
   private final List<Group> groups;
@@ -86,7 +87,7 @@ public final class Batch {
     int version = Byte.toUnsignedInt(in.get());
     if (version > VERSION) throw new NewerFormat(entry.position(), "batch version " + version);
     require(version >= 1);
-    if (version > PLAIN_VERSION) BatchTime.read(in);
+    timeMillis = version > PLAIN_VERSION ? BatchTime.read(in) : TopicEvent.NO_TIME;
     long reference = number(in);
     require(reference <= entry.position());
     boolean carries = reference == CARRIES_DICTIONARY;
@@ -119,6 +120,10 @@ public final class Batch {
     } catch (BufferUnderflowException | IllegalArgumentException malformed) {
       return Optional.empty();
     }
+  }
+
+  public long timeMillis() {
+    return timeMillis;
   }
 
   /** Parses a committed batch. Going on without it would skip its events in silence. */

@@ -175,7 +175,31 @@ record Histories(
     if (!found.read.after().equals(head)) ask(found);
     // What the search found lost may have been replaced, so that the topic was never empty.
     else if (found.isTruncated && !isStillAt(head, found.asked.topic)) searchAgain(found);
+    else if (!hasReachedTheStart(found.asked, standing)) awaitTheStart(found);
     else answer(found, standing, List.of(), head);
+  }
+
+  /** If not, its head is no cursor for {@code since}: earlier events may yet follow it. */
+  private static boolean hasReachedTheStart(Asked asked, Standing standing) {
+    long sinceMillis = asked.sinceMillis.orElse(0);
+    if (sinceMillis == 0) return true;
+    if (standing.asOfNanos().isEmpty()) return false;
+    return standing.asOfNanos().getAsLong() - asked.arrivedNanos >= 0
+        || System.currentTimeMillis() - lagMillis(standing).getAsLong() >= sinceMillis;
+  }
+
+  private void awaitTheStart(Call call) {
+    var standing = freshness.of(call.asked.topic.home());
+    if (hasReachedTheStart(call.asked, standing)) {
+      admission.historyPages.release(call.claim);
+      fetch(call.asked, call.exchange);
+    } else if (standing.cutOff()
+        || System.nanoTime() - call.asked.arrivedNanos >= AHEAD_MAX_NANOS) {
+      String advice = "this replica's copy has yet to reach that time; retry, or ask the home";
+      call.exchange.answer(HttpReply.of(new Refusal(ErrorCode.NOT_READY, advice)));
+    } else {
+      loop.schedule(() -> awaitTheStart(call), AHEAD_POLL_MILLIS, MILLISECONDS);
+    }
   }
 
   private boolean isStillAt(Cursor head, Topic topic) {

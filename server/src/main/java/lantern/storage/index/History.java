@@ -74,6 +74,7 @@ final class History implements AutoCloseable {
   private volatile long appliedThrough;
   private volatile Entry last = Entry.NONE;
   private volatile long postingsApplied;
+  private volatile long lastBatchMillis;
 
   /** The last applied entry that the taps have heard of. */
   volatile long shownThrough;
@@ -145,6 +146,7 @@ final class History implements AutoCloseable {
       return false;
     }
     if (batch != null) heads.kept.apply(batch, entry.clockMillis());
+    if (batch != null) lastBatchMillis = batch.timeMillis();
     expected.removeIf(mark -> mark.position() == entry.position());
     if (keys != null) keys.advanceTo(entry.clockMillis());
     if (batch != null && keys != null) keys.rememberAll(batch.keys());
@@ -178,6 +180,11 @@ final class History implements AutoCloseable {
   /** How far the log that ends with this entry is known to have expired. */
   long expiredThrough(Entry newest) {
     return Math.max(newest.expiredThrough(), heardExpiry.throughPositionIn(newest));
+  }
+
+  /** The time of the newest batch that this process has applied, or 0. */
+  long lastBatchMillis() {
+    return lastBatchMillis;
   }
 
   long postingsApplied() {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import lantern.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,7 +84,6 @@ class MovingHistoryTest {
   }
 
   @Test
-  @KnownBug("since-cursor-of-a-lagging-replica")
   void norDoesTheCursorThatALaggingReplicaGivesForIt() throws IOException {
     port.isCutOff = true;
     long sinceMillis = System.currentTimeMillis();

@@ -3,6 +3,7 @@ package lantern.storage.index;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import lantern.KnownBug;
@@ -52,13 +53,25 @@ class EventTimesTest {
   }
 
   @Test
-  @KnownBug("since-skips-events-after-a-failover")
   void aSearchSkipsNoEventThoughALaterLeadersClockIsBehind() {
-    publishAt(98_000);
-    for (int seq = 2; seq <= 40; seq++) publishAt(seq <= 10 ? 100_000 : 70_000);
+    assertASearchSkipsNothingAcross(Duration.ofSeconds(30));
+  }
+
+  @Test
+  @KnownBug("since-skips-under-a-wild-clock")
+  void howeverFar() {
+    assertASearchSkipsNothingAcross(Duration.ofHours(2));
+  }
+
+  private void assertASearchSkipsNothingAcross(Duration setback) {
+    long nowMillis = 1_800_000_000_000L;
+    publishAt(nowMillis - 2000);
+    for (int seq = 2; seq <= 10; seq++) publishAt(nowMillis);
+    rig.restart();
+    for (int seq = 11; seq <= 40; seq++) publishAt(nowMillis - setback.toMillis());
     assertEquals(
         Optional.of(new HistorySearch.Found(1, false)),
-        HistorySearch.find(rig.topics(), fromTheFirst(), 40, 99_000, Thread::startVirtualThread)
+        HistorySearch.find(rig.topics(), fromTheFirst(), 40, nowMillis, Thread::startVirtualThread)
             .join());
   }
 

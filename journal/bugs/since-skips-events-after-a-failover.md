@@ -1,0 +1,15 @@
+# `since` left out events after a failover to a slower clock
+
+**Found by** a model that was checking a record of clients' requests on real processes.
+
+**How it showed.** A lane's new leader had a clock that was behind. A request for history since a time before the failover gave a page that lacked events stored after that time, with no warning.
+
+**Cause.** The search halves the range of numbers, and so needs times that never fall. Each leader wrote its own wall clock.
+
+**Fix.** A batch's time is at least that of the batch before it. A replica of the home applies the last `retention` of its log again as it starts, to find the idempotency keys, so it knows that time after a restart too.
+
+**Still open,** as `since-skips-under-a-wild-clock`. The time stands still for an hour at most. With no bound, one leader whose clock is a year ahead would stop its lane's times for a year, and two leaders cannot tell whose clock is wrong. Times that 0.6.0 wrote are also left as they are.
+
+**Test.** `EventTimesTest.aSearchSkipsNoEventThoughALaterLeadersClockIsBehind`.
+
+**Cost.** One store for each batch. After a leader with a fast clock, events share one time until the next leader's clock has caught up.
