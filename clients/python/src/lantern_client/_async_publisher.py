@@ -1,5 +1,6 @@
 import asyncio
 from datetime import datetime
+from threading import RLock
 from typing import Self, Unpack
 
 from ._dispatcher import Dispatcher
@@ -69,7 +70,7 @@ class AsyncPublisher(PublisherBase):
     def _running(self) -> Dispatcher:
         loop = asyncio.get_running_loop()
         self._require_open()
-        self._dispatcher = self._dispatcher or Dispatcher(self._settings, loop)
+        self._dispatcher = self._dispatcher or Dispatcher(self._settings, loop, RLock())
         if loop is not self._dispatcher.loop:
             raise RuntimeError("this AsyncPublisher belongs to another event loop; use a Publisher")
         return self._dispatcher

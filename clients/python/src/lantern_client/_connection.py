@@ -49,6 +49,7 @@ class Connection:
             self._session.leave(stream)
 
     async def _run(self) -> None:
+        await asyncio.sleep(0)  # An eager task starts before the first stream has been added.
         while self.streams:
             url = self._addresses.current
             try:

@@ -2,14 +2,17 @@ import asyncio
 import ssl
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from time import monotonic
 
 from ._addresses import Addresses, Directory, home_of
-from ._backlog import Backlog, Batch
+from ._backlog import Backlog, Batch, Hold
 from ._drafts import Draft
-from ._errors import LanternError
+from ._errors import LanternError, logger
 from ._orders import Order
+from ._replies import Reply
 from ._route import Route
 from ._sender import Sender
 from ._tokens import Token, Tokens
@@ -49,31 +52,39 @@ class Dispatcher:
     Any thread may call `add`.
     """
 
-    def __init__(self, settings: Settings, loop: asyncio.AbstractEventLoop) -> None:
+    def __init__(
+        self, settings: Settings, loop: asyncio.AbstractEventLoop, lock: "threading.RLock"
+    ) -> None:
         self.loop = loop
         self._settings = settings
         self._sender = Sender(Tokens(settings.token), settings.ssl_context)
         self._routes: dict[str, Route] = {}
         self._homes: dict[str, _Home] = {}
         """Those with events pending."""
-        self._requests: set[asyncio.Task[None]] = set()
+        self._requests: set[asyncio.Task[Reply]] = set()
         self._orders = 0
         self._progress = asyncio.Event()
-        self._lock = threading.Lock()
-        """Guards the two fields below."""
+        self._lock = lock
+        """Guards the three fields below."""
+        self._is_closed = False
         self._inbox: list[Draft] = []
         self._added_bytes = 0
         self._settled_bytes = 0
 
-    def add(self, drafts: Sequence[Draft], cost: int) -> None:
+    def add(self, drafts: Sequence[Draft], cost: int, *, is_awaited: bool = False) -> None:
         with self._lock:
             pending_bytes = self._added_bytes - self._settled_bytes
             if pending_bytes + cost > self._settings.max_pending_bytes:
                 raise LanternError("queue_full", "too much is unacknowledged: flush, and try again")
-            if not self._inbox:  # All that is added before the loop's turn shares a request.
-                self.loop.call_soon_threadsafe(self._advance)
+            # A signal handler may close or flush at any call, so none comes between these steps.
+            if self._is_closed:
+                raise LanternError("closed", "this publisher has been closed")
+            is_first = not self._inbox
             self._added_bytes += cost
             self._inbox += drafts
+            if is_first or is_awaited:  # All that is added before the loop's turn shares a request.
+                with suppress(RuntimeError):  # A handler has sent these, and closed the loop.
+                    self.loop.call_soon_threadsafe(self._advance)
 
     async def carry_out(self, order: Order) -> None:
         addresses = Addresses(self._settings.directory.urls_of(order.home))
@@ -85,11 +96,13 @@ class Dispatcher:
             self._progress.set()
 
     async def flush(self) -> None:
+        self._advance()  # A signal handler may have come before `add` could ask for this.
         while self._orders or self._added_bytes > self._settled_bytes:
             self._progress.clear()
             await self._progress.wait()
 
     async def aclose(self) -> None:
+        self._is_closed = True
         await self.flush()
         await self._sender.aclose()
 
@@ -103,10 +116,7 @@ class Dispatcher:
             while home.requests < _REQUESTS_PER_HOME and (
                 batch := home.backlog.take(monotonic(), *home.route.request_limit())
             ):
-                home.requests += 1
-                request = self.loop.create_task(self._send(home, batch))
-                self._requests.add(request)
-                request.add_done_callback(self._requests.discard)
+                self._send(home, batch)
             if not home.backlog and home.requests == 0:
                 del self._homes[name]
         self._progress.set()
@@ -120,20 +130,36 @@ class Dispatcher:
         self._homes[name] = _Home(route, Backlog(route.budget, self._settled, self._later))
         return self._homes[name]
 
-    async def _send(self, home: _Home, batch: Batch) -> None:
-        reply = await self._sender.send(home.route, [one for _, drafts in batch for one in drafts])
+    def _send(self, home: _Home, batch: Batch) -> None:
+        home.requests += 1
+        drafts = [one for _, some in batch for one in some]
+        request = self.loop.create_task(self._sender.send(home.route, drafts))
+        self._requests.add(request)
+        request.add_done_callback(partial(self._answered, home, batch))
+
+    def _answered(self, home: _Home, batch: Batch, request: asyncio.Task[Reply]) -> None:
+        """A program that ends cancels every task, so only callbacks and timers carry events on."""
+        self._requests.discard(request)
+        try:
+            reply = request.result()
+        except (Exception, asyncio.CancelledError) as error:
+            reply = Reply.failed("unreachable", f"the request was broken off: {error!r}")
         hold = home.backlog.settle(batch, reply, monotonic())
         # A wait for some topics holds up no others. One for the whole request also keeps its slot.
         keeps_slot = reply.whole is not None
         if not keeps_slot:
             home.requests -= 1
-        while hold.queues:
-            self._advance()
-            await asyncio.sleep(hold.wait)
-            hold = home.backlog.resume(hold, monotonic())
-        if keeps_slot:
-            home.requests -= 1
+        self._wait_out(home, hold, keeps_slot=keeps_slot)
         self._advance()
+
+    def _wait_out(self, home: _Home, hold: Hold, *, keeps_slot: bool) -> None:
+        def resume() -> None:
+            self._wait_out(home, home.backlog.resume(hold, monotonic()), keeps_slot=keeps_slot)
+
+        if hold.queues:
+            self._later(hold.wait, resume)
+        elif keeps_slot:
+            home.requests -= 1
 
     def _later(self, wait: float, step: Callable[[], None]) -> None:
         def take_step() -> None:
@@ -146,7 +172,10 @@ class Dispatcher:
         self._settled_bytes += draft.cost
         if draft.outcome.done():
             return  # Whoever waited for it was cancelled.
-        if isinstance(result, Receipt):
-            draft.outcome.set_result(result)
-        else:
-            draft.outcome.set_exception(result)
+        try:
+            if isinstance(result, Receipt):
+                draft.outcome.set_result(result)
+            else:
+                draft.outcome.set_exception(result)
+        except BaseException:  # A future catches all but such as `SystemExit` itself.
+            logger.exception("a future's callback tried to end the sending thread")

@@ -66,12 +66,16 @@ class Draft:
         self.seq = options.get("seq")
         self.has_one_place = self.seq is not None and data is not RESET
         """It has a `seq`, and is no reset, which could skip to that over later events."""
-        self.deadline = time.monotonic() + timeout
-        self.wall_deadline = time.time() + timeout
+        self.allow(timeout)
         self.in_doubt = False
         """An attempt may have been stored, so no later refusal can show that it was not."""
         self.lands_by = 0.0
         """Until when such an attempt may still be stored."""
+
+    def allow(self, timeout: float) -> None:
+        """Starts its time, or starts it again while it has yet to be handed over."""
+        self.deadline = time.monotonic() + timeout
+        self.wall_deadline = time.time() + timeout
 
     def time_left(self, now: float) -> float:
         """Keys expire while this machine sleeps, so a repeat heeds the wall clock too."""

@@ -1,28 +1,37 @@
 """Events that are waited for together. A future for each costs as much as publishing it."""
 
-import threading
 from collections.abc import Iterable, Iterator
+from threading import RLock
+from time import monotonic
 
 from ._dispatcher import Settings
-from ._drafts import Draft
+from ._drafts import Draft, PublishOptions
 from ._errors import LanternError
+from ._latch import Latch
 from ._values import Receipt
 
 _GROUPS_IN_MEMORY_LIMIT = 8
 """A group leaves most of the publisher's room to other threads."""
+_FIRST_GROUP_EVENTS = 256
+_GROUPS_PER_TIMEOUT = 8
+"""A group's events share one deadline, so groups grow only while each is done long before it."""
 
 
 class Group:
-    def __init__(self) -> None:
+    def __init__(self, lock: "RLock") -> None:
         self.drafts: list[Draft] = []
         self.cost = 0
         self._results: dict[int, Receipt | LanternError] = {}
-        self._done = threading.Event()
+        self._done = Latch(lock)
+
+    def add(self, topic: str, data: object, options: PublishOptions, timeout: float) -> None:
+        self.drafts.append(Draft(topic, data, options, timeout, _Place(self)))
+        self.cost += self.drafts[-1].cost
 
     def settle(self, index: int, result: Receipt | LanternError) -> None:
         self._results[index] = result
         if len(self._results) == len(self.drafts):
-            self._done.set()
+            self._done.open()
 
     def wait(self) -> list[Receipt | LanternError]:
         self._done.wait()
@@ -46,14 +55,18 @@ class _Place:
     set_exception = set_result
 
 
-def grouped(events: Iterable[tuple[str, object]], settings: Settings) -> Iterator[Group]:
-    group = Group()
+def grouped(
+    events: Iterable[tuple[str, object]], settings: Settings, lock: "RLock"
+) -> Iterator[Group]:
+    group, most_events, began = Group(lock), _FIRST_GROUP_EVENTS, monotonic()
     for topic, data in events:
-        draft = Draft(topic, data, {}, settings.timeout, _Place(group))
-        group.drafts.append(draft)
-        group.cost += draft.cost
-        if group.cost * _GROUPS_IN_MEMORY_LIMIT >= settings.max_pending_bytes:
+        group.add(topic, data, {}, settings.timeout)
+        is_large = group.cost * _GROUPS_IN_MEMORY_LIMIT >= settings.max_pending_bytes
+        if is_large or len(group.drafts) >= most_events:
+            count = len(group.drafts)
             yield group
-            group = Group()
+            is_quick = (monotonic() - began) * _GROUPS_PER_TIMEOUT < settings.timeout
+            most_events = 2 * count if is_quick else (count + 1) // 2
+            group, began = Group(lock), monotonic()
     if group.drafts:
         yield group

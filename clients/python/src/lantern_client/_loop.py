@@ -9,6 +9,8 @@ from functools import partial
 from queue import SimpleQueue
 from typing import Any, ParamSpec, TypeVar, TypeVarTuple
 
+from ._forking import RestingSelector
+
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 _Ts = TypeVarTuple("_Ts")
@@ -26,13 +28,18 @@ class LastingLoop(asyncio.SelectorEventLoop):
     """
 
     def __init__(self) -> None:
-        super().__init__()
+        self._between_turns = RestingSelector()
+        super().__init__(self._between_turns)
         self._workers = _Workers()
 
     def start_workers(self) -> None:
         """Call it ahead of need, since Python 3.12 starts no thread during `atexit`."""
         for _ in range(_FIRST_WORKERS):
             self._workers.add()
+
+    def run_forever(self) -> None:
+        with self._between_turns.working:
+            super().run_forever()
 
     def run_in_executor(
         self, executor: Executor | None, func: Callable[[*_Ts], _T], *args: *_Ts

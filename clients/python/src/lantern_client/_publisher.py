@@ -10,7 +10,8 @@ from weakref import WeakSet
 from ._dispatcher import Dispatcher
 from ._drafts import RESET, Draft, PublishOptions
 from ._errors import IncompleteError, LanternError
-from ._groups import grouped
+from ._groups import Group, grouped
+from ._latch import Latch
 from ._loop import LastingLoop
 from ._orders import Order, revocation
 from ._publisher_base import PublisherBase
@@ -25,7 +26,7 @@ class Publisher(PublisherBase):
     Share one between threads. It sends from a thread of its own, and a forked child starts another.
     """
 
-    _lock = threading.Lock()
+    _lock = threading.RLock()
     """Orders each publisher's start, its events and its end."""
     _started: "WeakSet[Publisher]" = WeakSet()
 
@@ -35,7 +36,13 @@ class Publisher(PublisherBase):
         After a `LanternError` the event is not stored, unless the code is `outcome_unknown`.
         """
         _require_may_block()
-        return self.submit(topic, data, **options).result()
+        group = Group(self._lock)
+        group.add(topic, data, options, self._settings.timeout)
+        self._add(group.drafts, group.cost, is_awaited=True)
+        [result] = group.wait()
+        if isinstance(result, LanternError):
+            raise result
+        return result
 
     def submit(
         self, topic: str, data: object, **options: Unpack[PublishOptions]
@@ -57,11 +64,13 @@ class Publisher(PublisherBase):
         """
         _require_may_block()
         results: list[Receipt | LanternError] = []
-        groups = grouped(events, self._settings)
+        groups = grouped(events, self._settings, self._lock)
         try:
             upcoming = next(groups, None)
             while group := upcoming:
-                self._add(group.drafts, group.cost)
+                for draft in group.drafts:
+                    draft.allow(self._settings.timeout)
+                self._add(group.drafts, group.cost, is_awaited=True)
                 try:
                     upcoming = next(groups, None)  # It is encoded while this one is on its way.
                 finally:
@@ -109,10 +118,10 @@ class Publisher(PublisherBase):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _add(self, drafts: list[Draft], cost: int) -> None:
+    def _add(self, drafts: list[Draft], cost: int, *, is_awaited: bool = False) -> None:
         with self._lock:
             self._require_open()
-            (self._dispatcher or self._start()).add(drafts, cost)
+            (self._dispatcher or self._start()).add(drafts, cost, is_awaited=is_awaited)
 
     def _carry_out(self, order: Order) -> None:
         _require_may_block()
@@ -120,12 +129,12 @@ class Publisher(PublisherBase):
             self._require_open()
             dispatcher = self._dispatcher or self._start()
             done = asyncio.run_coroutine_threadsafe(dispatcher.carry_out(order), dispatcher.loop)
-        done.result()
+        self._await(done)
 
     def _start(self) -> Dispatcher:
         loop = LastingLoop()
         try:
-            dispatcher = Dispatcher(self._settings, loop)
+            dispatcher = Dispatcher(self._settings, loop, self._lock)
             loop.start_workers()
             threading.Thread(None, _run, _THREAD_NAME, [loop], daemon=True).start()
         except Exception:
@@ -141,12 +150,18 @@ class Publisher(PublisherBase):
             if not self._dispatcher:
                 return
             done = asyncio.run_coroutine_threadsafe(step(self._dispatcher), self._dispatcher.loop)
+        self._await(done)
+
+    def _await(self, done: Future[None]) -> None:
+        latch = Latch(self._lock)
+        done.add_done_callback(lambda _: latch.open())
+        latch.wait()
         done.result()
 
     @classmethod
     def _start_afresh_after_fork(cls) -> None:
         """The parent's threads are gone, and its pending events are its own to send."""
-        cls._lock = threading.Lock()
+        cls._lock = threading.RLock()
         for publisher in cls._started:
             _inherited.append(publisher._dispatcher)
             publisher._dispatcher = None

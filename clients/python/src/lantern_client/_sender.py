@@ -87,9 +87,14 @@ class Sender:
             if length <= 0:
                 return Reply(whole=TIMEOUT)
             headers = _headers(token, self._windows[url].header(now, length))
-            reply = await self._exchange(route, url, headers, body, len(drafts), timeout)
+            lands_by = now + length + LANDS_AFTER_WINDOW_S
+            try:
+                reply = await self._exchange(route, url, headers, body, len(drafts), timeout)
+            except BaseException:
+                _note_doubts(drafts, Reply.failed("outcome_unknown", "broken off"), lands_by)
+                raise
             if not (reading := reply.clock):
-                _note_doubts(drafts, reply, now + length + LANDS_AFTER_WINDOW_S)
+                _note_doubts(drafts, reply, lands_by)
                 return reply
             self._windows[url].correct(*reading, monotonic())
             is_new_server = reply.code == "bad_request"

@@ -41,7 +41,7 @@ class Stream:
 
     @property
     def is_caught_up(self) -> bool:
-        return self._epoch is not None and self._seq >= self._head and not self.items
+        return self.is_answered and self._seq >= self._head and not self.items
 
     def request(self) -> dict[str, Any]:
         place = {} if self.cursor is None else {"cursor": self.cursor}

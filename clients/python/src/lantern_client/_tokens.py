@@ -27,7 +27,7 @@ class Tokens:
     def __init__(self, source: Token | None) -> None:
         self._fetch = source if callable(source) else None
         self._token = None if source is None or callable(source) else _checked(source)
-        self._lock = asyncio.Lock()
+        self._renewal: asyncio.Task[None] | None = None
         self._expires_at = 0.0
         self._failures = 0
         self._failure = ""
@@ -41,9 +41,12 @@ class Tokens:
         """Raises `no_token` if the application's function fails or hangs, and no token is left."""
         if self._fetch is None:
             return self._token
-        async with self._lock:
-            if time.monotonic() >= self._renew_at:
-                await self._renew(self._fetch)
+        if time.monotonic() >= self._renew_at:
+            if not self._renewal or self._renewal.done():
+                self._renewal = asyncio.create_task(self._renew(self._fetch))
+            # A token that is still good is used meanwhile, since the function may hang.
+            if time.monotonic() + _SHORTEST_USE_S >= self._expires_at:
+                await asyncio.wait([self._renewal])
         if time.monotonic() >= self._expires_at:
             raise LanternError("no_token", f"the token function failed: {self._failure}")
         return self._token
@@ -65,7 +68,8 @@ class Tokens:
                 token = _checked(await given if inspect.isawaitable(given) else given)
             self._use_for(_likely_life(token))
             self._token, self._failures = token, 0
-        except Exception as error:
+        # The function may await something that the application has cancelled for its own reasons.
+        except (Exception, asyncio.CancelledError) as error:
             self._renew_at = time.monotonic() + _SHORTEST_USE_S + backoff(self._failures)
             self._failures += 1
             self._failure = repr(error)

@@ -1,4 +1,4 @@
-"""Open bugs. Each test asserts the promise. One that could hang runs in a process of its own."""
+"""Python as it is really run. A test that could hang runs in a process of its own."""
 
 import asyncio
 import json
@@ -11,6 +11,8 @@ from lantern_client import Lantern
 from websockets import ConnectionClosed
 from websockets.asyncio.server import serve
 
+TOKEN = "e30.e30.c2ln"
+
 
 def known_bug(name):
     return pytest.mark.xfail(strict=False, reason=f"known bug {name}")
@@ -21,7 +23,7 @@ def run(home, program):
 
 
 @asynccontextmanager
-async def replica():
+async def replica(*, hangs_up=False):
     """Has one event. A socket that replays it is told `lagging`, and any other `live`."""
 
     async def handle(socket):
@@ -38,12 +40,13 @@ async def replica():
                     frames.append({"type": "event", "topic": "a/b", "seq": 1, "data": 1})
                 for frame in frames:
                     await socket.send(json.dumps(frame))
+                if hangs_up:
+                    server.close()
 
     async with serve(handle, "127.0.0.1", 0) as server, asyncio.timeout(5):
         yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
 
 
-@known_bug("python-async-close-hangs-at-shutdown")
 def test_a_program_ends_though_a_background_task_is_publishing(home):
     program = """
 import asyncio, sys
@@ -55,7 +58,7 @@ async def main():
     async def token():
         is_sending.set()
         await asyncio.sleep(0.5)
-        return "jwt"
+        return "e30.e30.c2ln"
 
     async def report():
         async with AsyncPublisher(sys.argv[1], token=token, timeout=2) as publisher:
@@ -69,7 +72,6 @@ asyncio.run(main())
     run(home, program)
 
 
-@known_bug("python-close-in-sigterm-handler-deadlocks")
 def test_a_signal_handler_may_close_a_publisher_in_the_middle_of_submit(home):
     program = """
 import signal, sys
@@ -91,14 +93,14 @@ sys.exit("the signal was never raised")
     run(home, program)
 
 
-@known_bug("python-exit-in-callback-hangs-close")
 def test_a_callback_that_exits_stops_no_later_event(home):
     program = """
 import sys, threading
 from lantern_client import Publisher
 
 has_callback = threading.Event()
-with Publisher(sys.argv[1], token=lambda: has_callback.wait() and "jwt", timeout=2) as publisher:
+token = lambda: has_callback.wait() and "e30.e30.c2ln"
+with Publisher(sys.argv[1], token=token, timeout=2) as publisher:
     first = publisher.submit("a/b", "refused")
     first.add_done_callback(lambda _: sys.exit(1))
     has_callback.set()
@@ -109,7 +111,6 @@ with Publisher(sys.argv[1], token=lambda: has_callback.wait() and "jwt", timeout
     assert home.stored == ["later"]
 
 
-@known_bug("python-forked-child-cannot-publish")
 def test_a_child_that_is_forked_during_the_first_publish_can_publish(home):
     program = """
 import os, signal, sys, threading, time
@@ -142,7 +143,6 @@ publisher.close()
     assert sorted(home.stored) == ["child", "parent"]
 
 
-@known_bug("python-publish-all-times-out-unsent")
 def test_publish_all_stores_what_a_slow_generator_gives(home):
     program = """
 import sys, time
@@ -177,7 +177,6 @@ with Publisher(sys.argv[1], timeout=2) as first, Publisher(sys.argv[1], timeout=
     assert home.stored == [1, 2]
 
 
-@known_bug("python-never-connects-with-eager-tasks")
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="eager tasks came with Python 3.12")
 def test_a_subscription_connects_on_a_loop_with_eager_tasks():
     async def play():
@@ -207,3 +206,56 @@ def test_the_status_is_live_again_once_a_replaying_reader_has_left():
             return heard
 
     assert asyncio.run(play()) == ["live", "lagging", "live"]
+
+
+def test_a_signal_handler_may_publish_in_the_middle_of_submit(home):
+    program = """
+import signal, sys
+from lantern_client import Publisher
+
+def interrupt(frame, event, _):
+    if frame.f_code.co_name == "call_soon_threadsafe":
+        sys.setprofile(None)
+        signal.raise_signal(signal.SIGTERM)
+
+with Publisher(sys.argv[1], timeout=2) as publisher:
+    publisher.publish("a/b", 1)
+    signal.signal(signal.SIGTERM, lambda *_: publisher.publish("a/b", 3))
+    sys.setprofile(interrupt)
+    publisher.submit("a/b", 2)
+    publisher.submit("a/b", 4)
+"""
+    run(home, program)
+    assert home.stored == [1, 2, 3, 4]
+
+
+def test_a_token_fetch_that_the_application_cancels_is_made_again():
+    fetches = []
+
+    async def token():
+        fetches.append(asyncio.create_task(asyncio.sleep(0, TOKEN)))
+        if len(fetches) == 1:
+            fetches[0].cancel()
+        return await fetches[-1]
+
+    async def play():
+        async with replica() as url, Lantern(url, token=token) as lantern:
+            return (await anext(lantern.subscribe("a/b", cursor="0"))).seq
+
+    assert asyncio.run(play()) == 1
+
+
+def test_a_replay_is_over_at_its_last_event_though_the_socket_has_since_closed():
+    async def play():
+        states = asyncio.Queue()
+        async with (
+            replica(hangs_up=True) as url,
+            Lantern(url, on_status=lambda status: states.put_nowait(status.state)) as lantern,
+            lantern.subscribe("a/b", cursor="0") as events,
+        ):
+            while await states.get() != "cut_off":
+                pass
+            await anext(events)
+            return events.caught_up
+
+    assert asyncio.run(play())
