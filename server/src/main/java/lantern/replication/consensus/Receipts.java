@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import lantern.base.log.RegionRoom;
 
 /**
@@ -73,13 +74,13 @@ final class Receipts {
   void heard(long position, RegionRoom room, long nowNanos) {
     boolean isBack = nowNanos - heardAtNanos > SILENT_NANOS;
     boolean hasGained = wasHeard && !isBack && position > furthestThrough;
+    if (isBack) resumeConfirming(position, nowNanos - heardAtNanos - SAMPLE_NANOS);
     heardAtNanos = nowNanos;
     wasHeard = true;
     if (position > furthestThrough) advancedAtNanos = nowNanos;
     furthestThrough = Math.max(furthestThrough, position);
     if (isBack || !isShort) shortSinceNanos = nowNanos;
     isShort = room.mostAreShort();
-    if (isBack) unconfirmed.clear();
     if (nowNanos >= sampleAtNanos) {
       sampleAtNanos = nowNanos + SAMPLE_NANOS;
       unconfirmed.add(new Sample(nowNanos, position));
@@ -96,6 +97,19 @@ final class Receipts {
     wasPresent = true;
     presentAtNanos = nowNanos;
     presentThrough = confirmedThrough;
+  }
+
+  /**
+   * A silence confirms nothing, and the region may have lost entries in it. What it still has goes
+   * on from where it was, or a link that keeps flapping would never confirm anything.
+   */
+  private void resumeConfirming(long position, long silentNanos) {
+    var earlier = List.copyOf(unconfirmed);
+    unconfirmed.clear();
+    for (var it : earlier) {
+      if (it.position <= position)
+        unconfirmed.add(new Sample(it.atNanos + silentNanos, it.position));
+    }
   }
 
   boolean isHeard(long nowNanos) {

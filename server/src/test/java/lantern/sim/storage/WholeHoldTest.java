@@ -68,6 +68,21 @@ class WholeHoldTest {
     assertACutGetsTheWholeHold();
   }
 
+  @Test
+  void butALinkThatFlapsHoldsNothingThatHasLongCrossedIt() {
+    var topic = world.topics.getFirst();
+    world.runFor(ofSeconds(10));
+    for (int spell = 0; spell < 6; spell++) {
+      Runnable mend = world.isolate(home);
+      if (spell == 0) assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic));
+      world.runFor(ofSeconds(7));
+      mend.run();
+      world.runFor(Duration.ofMillis(1700));
+    }
+
+    assertTrue(hasExpired(topic));
+  }
+
   private void assertACutGetsTheWholeHold() {
     long endNanos = world.time.nowNanos() + MAX_HOLD.toNanos();
     world.isolate(home);
