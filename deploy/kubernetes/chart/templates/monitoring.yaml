@@ -13,10 +13,13 @@ spec:
   podMetricsEndpoints:
     - port: admin
       interval: 15s
-      # The alerts and the dashboard need these two labels.
+      # The alerts and the dashboard need these labels.
       relabelings:
         - {targetLabel: job, replacement: {{ $job }}}
         - {targetLabel: region, replacement: {{ quote $.Release.Name }}}
+        {{- if eq $job "lantern-outbox" }}
+        - {targetLabel: database, replacement: {{ quote (print $.Release.Namespace "/" $.Release.Name) }}}
+        {{- end }}
 ---
 {{- end }}
 apiVersion: monitoring.coreos.com/v1

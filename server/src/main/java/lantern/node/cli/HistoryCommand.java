@@ -4,17 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
-import java.io.PrintStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import lantern.base.config.ConfigException;
 import lantern.base.config.Notation;
 import lantern.edge.port.protocol.HistoryPage;
@@ -36,6 +40,11 @@ import picocli.CommandLine.Parameters;
     footer = {"%nFor example:", "  lantern history lisbon/acme/roadmap --since 5m"})
 final class HistoryCommand implements Callable<Integer> {
   private static final int DEFAULT_LAST = 20;
+  private static final Duration CURRENT_WITHIN = Duration.ofSeconds(2);
+
+  /** For a whole page, which is about 512 KiB at most. */
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   @Parameters(paramLabel = "TOPIC", description = "Such as lisbon/acme/roadmap.")
@@ -56,9 +65,6 @@ final class HistoryCommand implements Callable<Integer> {
 
   @Mixin private ClientOptions client = new ClientOptions();
 
-  // JSON is UTF-8 whatever the locale says.
-  private final PrintStream out = new PrintStream(System.out, true, UTF_8);
-
   /** The head may move on while the pages are read. */
   private long eventsLeft = Long.MAX_VALUE;
 
@@ -75,15 +81,28 @@ final class HistoryCommand implements Callable<Integer> {
         System.err.println(
             "lantern: earlier events have expired, or the topic was reset after them");
       long head = Long.parseLong(page.getOrDefault("head", "0"));
-      if (head == 0) System.err.println("lantern: nothing has been published to this topic");
+      var doubt = doubt(page);
+      if (doubt.isPresent()) System.err.println("lantern: " + doubt.get());
+      else if (head == 0) System.err.println("lantern: nothing has been published to this topic");
       while (page.get("cursor") instanceof String cursor
           && Long.parseLong(cursor.substring(cursor.indexOf('-') + 1)) < head
-          && eventsLeft > 0
-          && !System.out.checkError()) {
+          && eventsLeft > 0) {
         page = print(fetch(http, "&cursor=" + URLEncoder.encode(cursor, UTF_8)));
       }
     }
     return 0;
+  }
+
+  /** Why a page may lack the topic's newest events, if it may. */
+  private static Optional<String> doubt(Map<String, String> page) {
+    String lag = page.getOrDefault("lag_ms", "");
+    String advice = ", so it may lack the newest events; ask a replica of that home";
+    if (!lag.matches("[0-9]+")) {
+      return Optional.of("this replica has not heard the topic's home since it started" + advice);
+    }
+    long millis = Long.parseLong(lag);
+    if (millis <= CURRENT_WITHIN.toMillis()) return Optional.empty();
+    return Optional.of("this replica is " + millis / 1000 + " s behind the topic's home" + advice);
   }
 
   private static String asTime(String text) {
@@ -95,10 +114,11 @@ final class HistoryCommand implements Callable<Integer> {
     }
   }
 
-  /** From the first replica that can answer. */
+  /** From the first replica that is current, or else from the first that can answer. */
   private HistoryPage fetch(HttpClient http, String start)
       throws IOException, InterruptedException {
     String failure = "";
+    HistoryPage stale = null;
     for (String url : client.urls()) {
       var page =
           URI.create(
@@ -106,8 +126,13 @@ final class HistoryCommand implements Callable<Integer> {
       var request = HttpRequest.newBuilder(page).timeout(TIMEOUT);
       Credentials.given().ifPresent(jwt -> request.header("Authorization", "Bearer " + jwt));
       try {
-        var reply = http.send(request.build(), BodyHandlers.ofByteArray());
-        if (reply.statusCode() == 200) return HistoryPage.read(reply.body());
+        var reply = send(http, request.build());
+        if (reply.statusCode() == 200) {
+          var read = HistoryPage.read(reply.body());
+          if (doubt(read.fields()).isEmpty()) return read;
+          if (stale == null) stale = read;
+          continue;
+        }
         var error = Json.read(reply.body(), AdminError.class);
         failure =
             reply.statusCode() == 404
@@ -117,13 +142,28 @@ final class HistoryCommand implements Callable<Integer> {
         failure = "cannot read " + url + ": " + e;
       }
     }
+    if (stale != null) return stale;
     throw new IOException(Terminal.oneLine(failure));
+  }
+
+  /** A request's own timeout ends with the headers. */
+  private static HttpResponse<byte[]> send(HttpClient http, HttpRequest request)
+      throws IOException, InterruptedException {
+    var reply = http.sendAsync(request, BodyHandlers.ofByteArray());
+    try {
+      return reply.get(PAGE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } catch (TimeoutException e) {
+      reply.cancel(true);
+      throw new IOException("its answer stopped part of the way", e);
+    }
   }
 
   /** Prints a page's events byte for byte, and returns its other fields. */
   private Map<String, String> print(HistoryPage page) {
     for (String event : page.events()) {
-      if (eventsLeft-- > 0) out.println(Terminal.oneLine(event));
+      if (eventsLeft-- > 0) EventLines.print(event);
     }
     return page.fields();
   }

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.PrintStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -62,8 +61,6 @@ final class TailCommand implements Callable<Integer> {
 
   @Mixin private ClientOptions client = new ClientOptions();
 
-  // JSON is UTF-8 whatever the locale says.
-  private final PrintStream out = new PrintStream(System.out, true, UTF_8);
   private boolean everConnected;
 
   /** Streams that were left for a topic that was not ready, since it last stayed with one. */
@@ -110,7 +107,7 @@ final class TailCommand implements Callable<Integer> {
     String data = "";
     String id = cursors;
     boolean stays = false;
-    while (eventsLeft > 0 && !System.out.checkError()) {
+    while (eventsLeft > 0) {
       String line = stream.readLine();
       if (line == null) return OptionalInt.empty();
       if (line.startsWith("data:")) data = line.substring("data:".length()).strip();
@@ -118,7 +115,7 @@ final class TailCommand implements Callable<Integer> {
       // Only a blank line shows that a frame arrived whole.
       if (!line.isEmpty() || data.isEmpty()) continue;
       if (data.startsWith(EVENT_START)) {
-        out.println(Terminal.oneLine(data));
+        EventLines.print(data);
         eventsLeft--;
       } else {
         Frame frame = Json.read(data.getBytes(UTF_8), Frame.class);

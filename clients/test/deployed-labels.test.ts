@@ -1,4 +1,4 @@
-// Open bugs in what deploy/ ships: the alert rules, the chart and the proxies' files.
+// What the chart and the proxies' files tell an operator about where something comes from.
 
 import { equal, ok } from 'node:assert/strict';
 import { once } from 'node:events';
@@ -17,9 +17,7 @@ import { PROXIES, startProxy } from './proxies.ts';
 const folder = mkdtempSync(join(tmpdir(), 'lantern-deploy-bugs-'));
 after(() => rmSync(folder, { recursive: true }));
 
-test("one release's stalled outbox pages, though another release's is well", {
-  todo: 'known bug chart-hides-a-stalled-outbox',
-}, async () => {
+test("one release's stalled outbox pages, though another release's is well", async () => {
   const keys = join(folder, 'cluster');
   const domain = 'lantern.svc.cluster.local';
   const pods = ['lisbon', 'sydney'].map((region) => `--pods=${region}=3,${domain}`);
@@ -43,9 +41,7 @@ test("one release's stalled outbox pages, though another release's is well", {
 });
 
 for (const program of PROXIES) {
-  test(`${program} tells the server a client's real address, whichever it claims`, {
-    todo: 'known bug shipped-proxy-lets-clients-pick-their-address',
-  }, async (t) => {
+  test(`${program} tells the server a client's real address, whichever it claims`, async (t) => {
     const server = createServer(({ headers }, reply) => reply.end(headers['x-forwarded-for']));
     await once(server.listen(0, '127.0.0.1'), 'listening');
     t.after(() => server.close().closeAllConnections());
