@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -212,14 +213,23 @@ final class Conductor implements AutoCloseable {
       Thread.sleep(Duration.ofSeconds(1));
       workers.tell(new Note.Count());
       var findings = new Measurements();
+      var lacked = new HashMap<Integer, Integer>();
       audited = 0;
       for (var answer : workers.collect(Note.Held.class, PATIENCE)) {
         for (Marks held : answer.note().marks()) {
           audit.judge(held, findings);
+          lacked.putAll(audit.lackedHeads(held));
           audited += held.topics().length;
         }
       }
-      if (findings.count(Count.VIOLATIONS) == 0 || second() >= lastSecond) return findings;
+      if (findings.count(Count.VIOLATIONS) == 0) return findings;
+      if (second() >= lastSecond) {
+        workers.tell(new Note.Explain(lacked));
+        for (var answer : workers.collect(Note.Explained.class, PATIENCE)) {
+          answer.note().viewers().forEach(viewer -> out.println("behind: " + viewer));
+        }
+        return findings;
+      }
       out.printf("%,d subscriptions are behind or wrong%n", findings.count(Count.VIOLATIONS));
       out.flush();
     }

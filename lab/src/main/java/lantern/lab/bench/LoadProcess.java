@@ -98,6 +98,9 @@ final class LoadProcess {
       }
       case Note.Count _ ->
           channel.send(new Note.Held(crews.stream().skip(1).map(Crew::marks).toList()));
+      case Note.Explain(var heads) ->
+          channel.send(
+              new Note.Explained(crews.stream().flatMap(it -> it.behind(heads).stream()).toList()));
       default -> throw new IOException("the leader sent " + note.getClass().getSimpleName());
     }
   }

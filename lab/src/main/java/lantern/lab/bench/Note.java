@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import lantern.lab.bench.load.RunPlan;
 import lantern.lab.bench.load.RunPlan.Share;
 import lantern.lab.bench.report.Audit.Marks;
@@ -24,6 +25,8 @@ import lantern.lab.bench.report.RunResult.ClockOffset;
   @Type(Note.Acknowledged.class),
   @Type(Note.Count.class),
   @Type(Note.Held.class),
+  @Type(Note.Explain.class),
+  @Type(Note.Explained.class),
   @Type(Note.Bye.class),
   @Type(Note.Failed.class)
 })
@@ -52,6 +55,11 @@ sealed interface Note {
   record Count() implements Note {}
 
   record Held(List<Marks> marks) implements Note {}
+
+  /** Describe the viewers that are short of these topics' heads. Answered by {@link Explained}. */
+  record Explain(Map<Integer, Integer> heads) implements Note {}
+
+  record Explained(List<String> viewers) implements Note {}
 
   /** Answered in kind, after the last tallies. The leader then closes the connection. */
   record Bye() implements Note {}

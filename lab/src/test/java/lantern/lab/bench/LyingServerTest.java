@@ -9,7 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -77,10 +77,14 @@ class LyingServerTest {
     http.start();
     var addresses = List.of(Backend.unchecked("lisbon", "127.0.0.1", http.getAddress().getPort()));
     var sites = List.of(new Site("lisbon", addresses, addresses));
-    var silence = new PrintWriter(Writer.nullWriter());
-    try (var load = CheckedLoad.start(sites, ClientCredentials.NONE, WORKLOAD, silence)) {
+    var told = new StringWriter();
+    try (var load =
+        CheckedLoad.start(sites, ClientCredentials.NONE, WORKLOAD, new PrintWriter(told))) {
       liar.enough.await();
-      return load.stop().examples().stream().map(Violation::kind).collect(Collectors.toSet());
+      var result = load.stop();
+      String connected = "(?s).*behind: viewer 0: CONNECTED to .* at 2 of \\d+, answered.*";
+      assertEquals(lie == Lie.FALLS_SILENT, told.toString().matches(connected), told.toString());
+      return result.examples().stream().map(Violation::kind).collect(Collectors.toSet());
     } finally {
       http.stop(0);
     }

@@ -3,7 +3,9 @@ package lantern.lab.bench.load;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Audience extends Crew {
   private static final long TICK_MICROS = 5000;
   private static final int OPENING_CALMLY = 200;
+  private static final int MOST_DESCRIBED = 50;
 
   /** Sockets are read between these. Otherwise no handshake goes on until the last has begun. */
   private static final int DIALS_AT_ONCE = 16;
@@ -163,6 +166,15 @@ final class Audience extends Crew {
   /** A connection has finished its handshakes, or failed in them. */
   void opened() {
     opening--;
+  }
+
+  @Override
+  List<String> describeBehind(Map<Integer, Integer> heads) {
+    return viewers.stream()
+        .sorted(Comparator.comparing(CheckingViewer::subscribed).reversed())
+        .flatMap(viewer -> viewer.describeIfBehind(heads).stream())
+        .limit(MOST_DESCRIBED)
+        .toList();
   }
 
   @Override

@@ -28,6 +28,11 @@ final class CheckedTopic {
     this.topic = topic;
   }
 
+  String describe(int head, boolean hasConnection) {
+    String answer = hasConnection && confirmed ? "answered" : "unanswered, refusals " + refusals;
+    return "topic %d at %d of %d, %s".formatted(topic, seq, head, answer);
+  }
+
   @Nullable String cursor() {
     return epoch == null ? null : epoch + "-" + seq;
   }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
@@ -39,6 +40,7 @@ final class CheckingViewer {
   private final Audience.Seat seat;
   private final boolean eventStream;
   private final ClientTimers timers = new ClientTimers();
+  private final ViewerStory story = new ViewerStory();
   private @Nullable ViewerSession session;
   private @Nullable ViewerSession prepared;
   private @Nullable Backend lastBackend;
@@ -77,6 +79,7 @@ final class CheckingViewer {
     shakingHands = true;
     opening = true;
     heardMicros = crew.now();
+    story.dialled(heardMicros);
     if (lastBackend != null && isAtHome(lastBackend) && !isAtHome(next.backend)) {
       startReturn(Time.MOVE, dueMicros);
     }
@@ -142,6 +145,20 @@ final class CheckingViewer {
   /** The subscriptions that are owed every acknowledged event. */
   Stream<CheckedTopic> held() {
     return subscriptions.stream().filter(any -> any.epoch != null && !any.leaving);
+  }
+
+  Optional<String> describeIfBehind(Map<Integer, Integer> heads) {
+    var behind =
+        held()
+            .filter(it -> it.seq < heads.getOrDefault(it.topic, 0))
+            .map(it -> it.describe(heads.getOrDefault(it.topic, 0), session != null))
+            .toList();
+    if (behind.isEmpty()) return Optional.empty();
+    String state;
+    if (session == null) state = away ? "away" : "waiting to dial";
+    else if (shakingHands) state = "dialling " + session.backend;
+    else state = (opening ? "subscribing at " : "CONNECTED to ") + session.backend;
+    return Optional.of("viewer %d: %s; %s".formatted(id, story.tell(state, crew.now()), behind));
   }
 
   void beAway(boolean nowAway, long sinceMicros) {
@@ -240,6 +257,7 @@ final class CheckingViewer {
   private void detach() {
     if (session != null) crew.setting.balancer().countViewers(session.backend, -1);
     session = null;
+    story.changed(crew.now());
     timers.disconnected(crew.now());
     finishOpening();
   }
@@ -276,8 +294,14 @@ final class CheckingViewer {
   }
 
   void heard() {
+    long beforeMicros = heardMicros;
     heardMicros = crew.now();
+    if (session != null) timers.heard(beforeMicros, heardMicros, session.heartbeatS());
     finishHandshakes();
+  }
+
+  void otherFrame(String type) {
+    story.gotOtherFrame(type, heardMicros);
   }
 
   /** The server has taken the connection and its token. */
@@ -290,6 +314,7 @@ final class CheckingViewer {
     finishOpening();
     accepted();
     liveFromMicros = heardMicros;
+    story.changed(heardMicros);
     if (comingBack != null) {
       comingBack.subscribed(session.backend, heardMicros, crew.lagMicros(heardMicros));
     }
@@ -317,6 +342,7 @@ final class CheckingViewer {
   }
 
   void event(int topic, int seq, @Nullable Stamp stamp) {
+    story.gotEvent(heardMicros);
     CheckedTopic subscription = find(topic);
     if (subscription == null || !subscription.confirmed) {
       report(new Violation(Kind.UNASKED, "topic " + topic + " #" + seq));

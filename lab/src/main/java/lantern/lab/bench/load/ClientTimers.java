@@ -44,6 +44,14 @@ final class ClientTimers {
     return backoffMillis(failures++, random);
   }
 
+  /** Frames that come in time on a connection that has lasted end the extra patience. */
+  void heard(long previousMicros, long nowMicros, int heartbeatS) {
+    if (timeouts > 0
+        && connected
+        && nowMicros - connectedMicros >= STABLE_MICROS
+        && nowMicros - previousMicros < silenceMicros(heartbeatS)) timeouts = 0;
+  }
+
   void timedOut() {
     timeouts++;
   }
@@ -54,9 +62,11 @@ final class ClientTimers {
 
   /** Each timeout in a row after the first doubles the silence that is allowed. */
   long allowedSilenceMicros(int heartbeatS) {
-    long silenceMicros =
-        (heartbeatS + Math.min(heartbeatS, LONGEST_SLACK_S)) * Crew.MICROS_A_SECOND;
-    return (connected ? silenceMicros : OPEN_TIMEOUT_MICROS)
+    return (connected ? silenceMicros(heartbeatS) : OPEN_TIMEOUT_MICROS)
         << Math.clamp(timeouts - 1, 0, MOST_DOUBLINGS);
+  }
+
+  private static long silenceMicros(int heartbeatS) {
+    return (heartbeatS + Math.min(heartbeatS, LONGEST_SLACK_S)) * Crew.MICROS_A_SECOND;
   }
 }

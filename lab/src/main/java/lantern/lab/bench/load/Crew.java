@@ -152,6 +152,15 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
     return answer.join();
   }
 
+  /** A line for each viewer that lacks some of these heads. */
+  public List<String> behind(Map<Integer, Integer> heads) {
+    return CompletableFuture.supplyAsync(() -> describeBehind(heads), thread).join();
+  }
+
+  List<String> describeBehind(Map<Integer, Integer> heads) {
+    return List.of();
+  }
+
   /** Hands in the last tally. */
   @Override
   public void close() {

@@ -107,6 +107,7 @@ abstract sealed class LanternSession extends ViewerSession {
         }
       }
     }
+    viewer.otherFrame(type);
     if (type.equals("status") && !word.equals("live")) viewer.crew.tally.add(Count.NOT_LIVE, 1);
     if (type.equals("seal")) viewer.seals.put(home.intern(), word);
     if (type.equals("authed")) viewer.accepted();

@@ -1,6 +1,9 @@
 package lantern.lab.bench.report;
 
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
 
@@ -18,6 +21,8 @@ public final class Audit {
 
   /** For a viewer that did not start at seq 1, or a publisher with an outcome still unknown. */
   public static final int PARTIAL = Integer.MIN_VALUE;
+
+  private static final int MOST_LACKED = 1000;
 
   private final IntFunction<String> names;
   private final int[] heads;
@@ -50,6 +55,16 @@ public final class Audit {
         findings.violated(violation(Kind.FORK, topic, seq));
       }
     }
+  }
+
+  /** The acknowledged heads of the first few topics in which these viewers are behind. */
+  public Map<Integer, Integer> lackedHeads(Marks held) {
+    return IntStream.range(0, held.topics().length)
+        .filter(i -> held.seqs()[i] < heads[held.topics()[i]])
+        .mapToObj(i -> held.topics()[i])
+        .distinct()
+        .limit(MOST_LACKED)
+        .collect(Collectors.toMap(topic -> topic, topic -> heads[topic]));
   }
 
   private Violation violation(Kind kind, int topic, int seq) {

@@ -49,4 +49,14 @@ class ClientTimersTest {
     timers.timedOut();
     assertEquals(8 * SECOND, timers.allowedSilenceMicros(2));
   }
+
+  @Test
+  void tenSecondsOfFramesInTimeEndThatPatience() {
+    for (int i = 0; i < 5; i++) timers.timedOut();
+    timers.connected(0);
+    timers.heard(7 * SECOND, 9 * SECOND, 2);
+    assertEquals(64 * SECOND, timers.allowedSilenceMicros(2));
+    timers.heard(9 * SECOND, 11 * SECOND, 2);
+    assertEquals(4 * SECOND, timers.allowedSilenceMicros(2));
+  }
 }
