@@ -314,7 +314,7 @@ final class DiskLog implements LaneLog {
 
   /** A suspect log acknowledges nothing, and must not lower the reading that it is short of. */
   synchronized void advance(RollbackGuard rollbackGuard, long walDistance) {
-    var reading = new RollbackGuard.Reading(syncedThrough(), hardState.term(), walDistance);
+    var reading = new RollbackGuard.Reading(wal.takenThrough(), hardState.term(), walDistance);
     if (reading.position() > 0 && !hardState.isSuspect()) {
       rollbackGuard.set(history(), reading);
       rollbackGuard.endEpochs(number, configurations.values(), reading);

@@ -68,6 +68,11 @@ interface RollbackGuard extends Closeable {
   void set(History history, Reading reading);
 
   /**
+   * Waits until what was set would outlive the process, unless the system disk is slow or fails.
+   */
+  default void awaitWrite() {}
+
+  /**
    * Moves the reading of each epoch that a log has left just past its end, so that a volume from
    * its last moment is short too. One that had gone further is no ancestor, and keeps its reading.
    *

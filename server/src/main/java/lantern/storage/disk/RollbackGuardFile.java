@@ -2,6 +2,7 @@ package lantern.storage.disk;
 
 import static java.lang.System.Logger.Level.DEBUG;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,30 +15,39 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.topic.Epoch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A rollback guard in files. Each path at which the replica has run has one, so that no two
- * processes write the same, and all are read, so that a volume may come back at any path. A thread
- * of its own writes, so that a slow or failing system disk holds up no acknowledgement.
+ * processes write the same, and all are read, so that a volume may come back at any path. One
+ * thread of its own writes and another syncs, so that a system disk which hangs stops no replica.
  */
 final class RollbackGuardFile implements RollbackGuard {
   /** The file that this process writes. */
   interface Output extends Closeable {
-    void write(ByteBuffer readings, boolean sync) throws IOException;
+    void write(ByteBuffer readings) throws IOException;
+
+    void sync() throws IOException;
   }
 
   private record ChannelOutput(FileChannel channel) implements Output {
     @Override
-    public void write(ByteBuffer readings, boolean sync) throws IOException {
+    public void write(ByteBuffer readings) throws IOException {
       while (readings.hasRemaining()) channel.write(readings, readings.position());
-      if (sync) channel.force(false);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
     }
 
     @Override
@@ -59,11 +69,32 @@ final class RollbackGuardFile implements RollbackGuard {
 
   private static final Duration CLOSE_WITHIN = Duration.ofSeconds(2);
 
+  /** A write goes only to the kernel's cache, so it seldom takes a thousandth of this. */
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
+
+  /** Waits take at most one part in this many of the time, once a first allowance is spent. */
+  private static final int WAITING_SHARE = 4;
+
   private final Output output;
   private final GuardState ofPlace;
   private final long syncEveryNanos;
   private final Map<History, Reading> elsewhere;
   private final Thread writer;
+  private final Thread syncer;
+
+  /** How many readings have been set. Guarded by this, like the next three. */
+  private long readingsSet;
+
+  /** How many of them the writer has tried to write. */
+  private long readingsTried;
+
+  /** How many had been set when the last wait ended. */
+  private long readingsAwaited;
+
+  private long waitsPaidAtNanos = System.nanoTime();
+
+  /** What the file holds. Null if it must be written again, as after a sync that failed. */
+  private final AtomicReference<@Nullable ByteBuffer> written = new AtomicReference<>();
 
   /** Apart from the data folder's, which counts as full while anything in it fails. */
   private final DiskHealth health = new DiskHealth();
@@ -71,7 +102,9 @@ final class RollbackGuardFile implements RollbackGuard {
   /** Oldest first. Guarded by this. */
   private final SequencedMap<History, Reading> own;
 
+  private volatile boolean isSyncDue;
   private volatile boolean isClosed;
+  private volatile boolean isAllWritten;
 
   /** It takes the output over. */
   RollbackGuardFile(
@@ -86,7 +119,9 @@ final class RollbackGuardFile implements RollbackGuard {
     this.elsewhere = elsewhere;
     this.syncEveryNanos = syncEvery.toNanos();
     ByteBuffer found = encode();
-    writer = Thread.ofPlatform().name("disk-rollback-guard").daemon().start(() -> follow(found));
+    written.set(found);
+    writer = Thread.ofPlatform().name("disk-rollback-guard").daemon().start(this::keepWriting);
+    syncer = Thread.ofPlatform().name("disk-guard-sync").daemon().start(() -> keepSyncing(found));
   }
 
   /**
@@ -185,7 +220,27 @@ final class RollbackGuardFile implements RollbackGuard {
   public synchronized void set(History history, Reading reading) {
     own.put(history, reading);
     if (own.size() > KEPT) own.pollFirstEntry();
+    readingsSet++;
     LockSupport.unpark(writer);
+  }
+
+  @Override
+  public synchronized void awaitWrite() {
+    long startNanos = System.nanoTime();
+    long limitNanos = LONGEST_WAIT.toNanos();
+    long debtNanos = Math.max(0, waitsPaidAtNanos - startNanos);
+    boolean isStillStuck = readingsTried < readingsAwaited;
+    if (isStillStuck || debtNanos > WAITING_SHARE * limitNanos) return;
+    try {
+      for (long leftNanos = limitNanos; readingsTried < readingsSet && leftNanos > 0; ) {
+        NANOSECONDS.timedWait(this, leftNanos);
+        leftNanos = startNanos + limitNanos - System.nanoTime();
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    readingsAwaited = readingsSet;
+    waitsPaidAtNanos = startNanos + debtNanos + WAITING_SHARE * (System.nanoTime() - startNanos);
   }
 
   @Override
@@ -193,7 +248,7 @@ final class RollbackGuardFile implements RollbackGuard {
     isClosed = true;
     LockSupport.unpark(writer);
     try {
-      writer.join(CLOSE_WITHIN);
+      syncer.join(CLOSE_WITHIN);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
@@ -214,23 +269,50 @@ final class RollbackGuardFile implements RollbackGuard {
         });
   }
 
-  /** The log may never sync again, so what failed or is not yet synced is taken up unasked. */
-  private void follow(ByteBuffer found) {
+  /** The log may never sync again, so what failed is taken up unasked. */
+  private void keepWriting() {
+    while (!isClosed) {
+      write();
+      LockSupport.parkNanos(syncEveryNanos / 10);
+    }
+    write();
+    isAllWritten = true;
+    LockSupport.unpark(syncer);
+  }
+
+  private void write() {
+    long readings;
+    ByteBuffer next;
+    synchronized (this) {
+      readings = readingsSet;
+      next = encode();
+    }
+    var before = written.get();
+    if (!Objects.equals(before, next)
+        && health.attempt("write the rollback guard", () -> output.write(next.duplicate()))) {
+      written.compareAndSet(before, next);
+      if (isSyncDue) LockSupport.unpark(syncer);
+    }
+    synchronized (this) {
+      readingsTried = readings;
+      notifyAll();
+    }
+  }
+
+  private void keepSyncing(ByteBuffer found) {
     try (output) {
-      ByteBuffer written = found;
       ByteBuffer synced = found;
       long syncAtNanos = System.nanoTime();
       for (boolean isLast = false; !isLast; ) {
-        isLast = isClosed;
-        ByteBuffer next = encode();
-        boolean sync = isLast || System.nanoTime() - syncAtNanos >= 0;
-        if (!next.equals(sync ? synced : written)
-            && health.attempt(
-                "write the rollback guard", () -> output.write(next.duplicate(), sync))) {
-          written = next;
-          if (sync) {
+        isLast = isAllWritten;
+        isSyncDue = isLast || System.nanoTime() - syncAtNanos >= 0;
+        if (isSyncDue && written.get() instanceof ByteBuffer next && !next.equals(synced)) {
+          isSyncDue = false;
+          if (health.attempt("sync the rollback guard", output::sync)) {
             synced = next;
             syncAtNanos = System.nanoTime() + syncEveryNanos;
+          } else {
+            written.set(null);
           }
         }
         if (!isLast) LockSupport.parkNanos(syncEveryNanos / 10);

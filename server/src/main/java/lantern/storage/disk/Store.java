@@ -142,6 +142,12 @@ final class Store {
     return lanes.values().stream().mapToLong(it -> it.onDisk().usedBytes()).sum() + wal.usedBytes();
   }
 
+  /** Before the core learns of a sync, so that a kill leaves no acknowledged entry out. */
+  private void advanceRollbackGuard() {
+    homeLanes.forEach(lane -> lane.advance(rollbackGuard, wal.distance()));
+    rollbackGuard.awaitWrite();
+  }
+
   private boolean isShortOfRollbackGuard() {
     return homeLanes.stream().anyMatch(lane -> lane.isShortOf(rollbackGuard, wal.distance()));
   }
@@ -205,9 +211,8 @@ final class Store {
               if (marker.noticesRevert()) isReverted = true;
               if (isReverted) {
                 wakes.core.run();
-              } else if (wal.sync(homeLanes)) {
+              } else if (wal.sync(homeLanes, this::advanceRollbackGuard)) {
                 wakes.core.run();
-                homeLanes.forEach(lane -> lane.advance(rollbackGuard, wal.distance()));
               }
             });
     shrinkWalIfDue(hasWorked);

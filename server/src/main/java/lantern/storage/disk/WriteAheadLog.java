@@ -141,7 +141,7 @@ final class WriteAheadLog {
   }
 
   /** Syncs what the lanes have changed, and tells them. Returns whether there was anything. */
-  boolean sync(List<DiskLog> lanes) throws IOException {
+  boolean sync(List<DiskLog> lanes, Runnable onceDurable) throws IOException {
     boolean rotates = mustRotate || offset - firstFrameBytes > rotateAtBytes;
     var changes = new ArrayList<WalRecord>();
     for (DiskLog lane : lanes) lane.takeRecord(rotates).ifPresent(changes::add);
@@ -159,6 +159,7 @@ final class WriteAheadLog {
     token = nextToken;
     mustRotate = false;
     longestFileBytes = Math.max(longestFileBytes, offset);
+    onceDurable.run();
     for (WalRecord change : changes) lanes.get(change.lane()).synced(change);
     return true;
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 /** A rollback guard that never lags. */
 public final class MemoryRollbackGuard implements RollbackGuard {
   private final Map<History, Reading> readings = new HashMap<>();
+  Runnable onAwait = () -> {};
 
   @Override
   public Reading reading(History history) {
@@ -20,6 +21,11 @@ public final class MemoryRollbackGuard implements RollbackGuard {
   @Override
   public long furthestDistance() {
     return readings.values().stream().mapToLong(Reading::distance).max().orElse(0);
+  }
+
+  @Override
+  public void awaitWrite() {
+    onAwait.run();
   }
 
   public void clear() {

@@ -9,10 +9,12 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import lantern.base.topic.Epoch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** The last reading reaches the system disk though no other follows it, as when a home stops. */
 class RollbackGuardFileTest {
@@ -21,6 +23,8 @@ class RollbackGuardFileTest {
   private final AtomicInteger failuresLeft = new AtomicInteger();
   private final BlockingQueue<ByteBuffer> written = new LinkedBlockingQueue<>();
   private final BlockingQueue<ByteBuffer> synced = new LinkedBlockingQueue<>();
+  private CompletableFuture<Void> writesGoOn = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> syncsGoOn = CompletableFuture.completedFuture(null);
 
   /** No timer of the guard's runs out meanwhile, so only the reading itself can wake it. */
   @Test
@@ -31,6 +35,32 @@ class RollbackGuardFileTest {
 
         assertNotNull(written.poll(60, SECONDS));
       }
+    }
+  }
+
+  @Test
+  void andWhileASyncHangs() throws InterruptedException {
+    syncsGoOn = new CompletableFuture<>();
+    try (var rollbackGuard = open(Duration.ofDays(1))) {
+      setOneOnEachSideOfASync(rollbackGuard);
+
+      for (int i = 0; i < 2; i++) assertNotNull(written.poll(60, SECONDS));
+      syncsGoOn.complete(null);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aWriteThatHangsIsWaitedForOnlyOnce() throws InterruptedException {
+    writesGoOn = new CompletableFuture<>();
+    try (var rollbackGuard = open(Duration.ofDays(1))) {
+      for (int position = 1; position <= 10_000; position++) {
+        rollbackGuard.set(HISTORY, new RollbackGuard.Reading(position, 1, 1));
+        rollbackGuard.awaitWrite();
+      }
+
+      writesGoOn.complete(null);
+      awaitSync();
     }
   }
 
@@ -89,11 +119,20 @@ class RollbackGuardFileTest {
   private RollbackGuardFile open(Duration syncEvery) {
     var output =
         new RollbackGuardFile.Output() {
+          private volatile ByteBuffer last;
+
           @Override
-          public void write(ByteBuffer readings, boolean sync) throws IOException {
+          public void write(ByteBuffer readings) throws IOException {
+            writesGoOn.join();
             if (failuresLeft.getAndDecrement() > 0) throw new IOException("No space left");
             written.add(readings);
-            if (sync) synced.add(readings);
+            last = readings;
+          }
+
+          @Override
+          public void sync() {
+            synced.add(last);
+            syncsGoOn.join();
           }
 
           @Override
