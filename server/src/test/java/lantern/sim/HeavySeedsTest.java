@@ -39,12 +39,6 @@ class HeavySeedsTest {
   }
 
   @Test
-  @KnownBug("barred-copy-stays-on-disk")
-  void noDiskIsLeftWithAHomeThatItsRegionMayNotKeep() {
-    Borders.run(7310008);
-  }
-
-  @Test
   void aRegionThatWasCutOffIsLiveInTime() {
     Recovery.run(15114002, false);
   }

@@ -2,6 +2,7 @@ package lantern.base.config;
 
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import lantern.base.cluster.ColumnOrder;
 import lantern.base.cluster.LaneCounts;
@@ -192,6 +194,18 @@ public record Config(
     }
     if (!residency.equals(Residency.ANYWHERE)) text.append(ResidencySettings.written(residency));
     return HexFormat.of().toHexDigits(text.toString().hashCode());
+  }
+
+  /**
+   * The same for files that name the same machines. It goes by their admin addresses, since regions
+   * may reach each other's peer ports through proxies.
+   */
+  public String machinesId() {
+    var addresses = replicas.stream().map(it -> Notation.hostAndPort(it.admin())).toList();
+    return HexFormat.of()
+        .toHexDigits(
+            UUID.nameUUIDFromBytes(addresses.toString().getBytes(StandardCharsets.UTF_8))
+                .hashCode());
   }
 
   public List<Replica> in(Region region) {

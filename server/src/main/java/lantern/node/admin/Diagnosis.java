@@ -73,6 +73,16 @@ final class Diagnosis {
         everyone,
         ReplicaState::version,
         "version of Lantern than most; finish the rolling restart");
+    everyone.stream()
+        .filter(it -> !it.machinesId().isEmpty())
+        .collect(groupingBy(ReplicaState::configId))
+        .values()
+        .forEach(
+            alike ->
+                diagnosis.checkRollout(
+                    alike,
+                    ReplicaState::machinesId,
+                    "set of addresses in its config file than most; give every process the same"));
     everyone.forEach(diagnosis::checkGateways);
     return diagnosis.replicasByFinding.entrySet().stream()
         .map(
@@ -396,8 +406,11 @@ final class Diagnosis {
 
   private void checkGateways(ReplicaState state) {
     for (var gateway : state.gateways()) {
-      if (gateway.configId().equals(state.configId()) && gateway.version().equals(state.version()))
-        continue;
+      boolean namesTheSame =
+          gateway.machinesId().isEmpty() || gateway.machinesId().equals(state.machinesId());
+      if (namesTheSame
+          && gateway.configId().equals(state.configId())
+          && gateway.version().equals(state.version())) continue;
       note(
           state.region(),
           gateway.gateway(),

@@ -85,7 +85,8 @@ public final class GatewayAdmin {
         new Census.Warnings(
             Stream.concat(parts.security.troubles().stream(), refusal.stream()).toList(),
             Reading.inSeconds(parts.security.certificateExpiries()),
-            meters.limits().stream().filter(Usage::runsShort).toList()));
+            meters.limits().stream().filter(Usage::runsShort).toList()),
+        parts.config.inForce().file().machinesId());
   }
 
   private long uptimeMillis() {

@@ -104,6 +104,7 @@ record Reading(
         region.name(),
         VERSION,
         inForce.file().id(),
+        inForce.file().machinesId(),
         uptime.toMillis(),
         notReady.orElse(null),
         replica.groups().stream().map(Reading::lane).toList(),
@@ -197,6 +198,7 @@ record Reading(
         name,
         its.version(),
         its.configId(),
+        its.machinesId(),
         its.uptimeMillis(),
         topics,
         new ReplicaState.Clients(

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param leads the numbers of the home lanes that it leads
  * @param feeds the lanes that it pulls into its region
  * @param configId the same on replicas whose files agree in all but addresses and paths
+ * @param machinesId the same if they also name the same machines; empty from 0.6.0
  * @param notReady why it takes no clients; null when it is ready
  * @param detouredHomes those that it publishes to through a neighbour, for want of its own way
  * @param peers null from a release that is too old to say
@@ -38,6 +39,7 @@ public record ReplicaState(
     String region,
     String version,
     String configId,
+    String machinesId,
     long uptimeMs,
     @Nullable String notReady,
     List<Lane> lanes,
@@ -63,6 +65,7 @@ public record ReplicaState(
 
   /** Older releases report none of these lists. */
   public ReplicaState {
+    machinesId = Objects.requireNonNullElse(machinesId, "");
     detouredHomes = Objects.requireNonNullElse(detouredHomes, List.of());
     limits = Objects.requireNonNullElse(limits, List.of());
     gateways = Objects.requireNonNullElse(gateways, List.of());
@@ -87,6 +90,7 @@ public record ReplicaState(
       String gateway,
       String version,
       String configId,
+      String machinesId,
       long uptimeMs,
       long topics,
       Clients clients,
@@ -96,6 +100,7 @@ public record ReplicaState(
       Census.Warnings warnings,
       @Nullable Long goneMs) {
     public Gateway {
+      machinesId = Objects.requireNonNullElse(machinesId, "");
       warnings = Objects.requireNonNullElse(warnings, Census.Warnings.NONE);
       refused = Objects.requireNonNullElse(refused, List.of());
     }

@@ -9,6 +9,7 @@ import lantern.base.meter.Usage;
  * What a gateway tells its replica about itself, for operators. Totals count from its start.
  *
  * @param configId the same on processes whose config files agree
+ * @param machinesId the same if they name the same machines. Empty from 0.6.0.
  * @param atEpochMillis by the gateway's clock; it only orders one gateway's own reports
  * @param stopping it was told to stop, so its absence will be no fault
  * @param refused the projects that it has refused most in the last minute
@@ -25,9 +26,10 @@ public record Census(
     long atEpochMillis,
     boolean stopping,
     List<Refused> refused,
-    Warnings warnings) {
+    Warnings warnings,
+    String machinesId) {
   public static final Census NONE =
-      new Census("", "", 0, 0, 0, 0, 0, 0, 0, false, List.of(), Warnings.NONE);
+      new Census("", "", 0, 0, 0, 0, 0, 0, 0, false, List.of(), Warnings.NONE, "");
 
   /**
    * @param certificateExpiries in seconds since 1970, by setting

@@ -146,6 +146,7 @@ public sealed interface SliceRequest extends SliceMessage {
         consumer.writeTo(out);
         out.list(c.refused(), it -> out.text(it.project()).text(it.limit()).number(it.count()));
         write(c.warnings(), out);
+        out.text(c.machinesId());
       }
       case StandBy(SliceConsumer consumer, boolean wasCrowded, boolean polls) -> {
         consumer.writeTo(out.number(1));
@@ -231,7 +232,8 @@ public sealed interface SliceRequest extends SliceMessage {
             atEpochMillis,
             stopping,
             refused,
-            readWarnings(in)),
+            readWarnings(in),
+            in.hasMore() ? label(in.text()) : ""),
         consumer);
   }
 

@@ -215,6 +215,8 @@ final class Segment {
     if (headerBytes > 0) {
       out.putInt(headerBytes - CONFIGURATION_OFFSET);
       Envelope.put(out, map.configurationBefore(firstPosition()));
+      // Damage may have taken the configuration, and the buffer still holds other lanes' events.
+      out.put(new byte[Math.max(0, headerBytes - out.position())]);
     }
     Envelope.put(out.position(headerBytes), entries);
     volume.write(file, offset - headerBytes, out.flip());

@@ -78,6 +78,7 @@ class LostGatewaysTest {
         name,
         "1.0",
         "same",
+        "same",
         0,
         0,
         clients,

@@ -30,6 +30,7 @@ public final class States {
   public List<String> silentNeighbours = List.of();
   public String version = "1.0";
   public String configId = "same";
+  public String machinesId = "same";
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
   public ReplicaState.Peers peers =
@@ -60,6 +61,7 @@ public final class States {
         region,
         version,
         configId,
+        machinesId,
         uptimeMs,
         null,
         lanes,

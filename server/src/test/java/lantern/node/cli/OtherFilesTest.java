@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.config.Config;
 import lantern.node.admin.ClusterView;
 import lantern.node.admin.States;
@@ -45,14 +44,20 @@ class OtherFilesTest {
   }
 
   @Test
-  @KnownBug("status-misses-old-addresses")
   void orIfItHasAnOldAddress() throws IOException {
-    assertTrue(isNamedBeside(FILE.replace("a:2", "replaced:2")));
+    assertTrue(isNamedBeside(FILE.replace("\"a:", "\"replaced:")));
+  }
+
+  @Test
+  void butNotIfItReachesAPeerThroughAProxy() throws IOException {
+    assertFalse(isNamedBeside(FILE.replace("b:2", "proxy:2")));
   }
 
   private boolean isNamedBeside(String newer) throws IOException {
     sydney.configId = load(FILE).id();
     lisbon.configId = load(newer).id();
+    sydney.machinesId = load(FILE).machinesId();
+    lisbon.machinesId = load(newer).machinesId();
     var view = ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0), sydney.view(0)));
     return view.problems().stream().anyMatch(it -> it.what().contains("config file"));
   }

@@ -51,7 +51,8 @@ class SliceMessageFuzzTest {
                     new Census.Warnings(
                         List.of("é.key is empty"),
                         Map.of("client_tls", 9L),
-                        List.of(new Usage("sockets", 9, 10)))),
+                        List.of(new Usage("sockets", 9, 10))),
+                    "decade"),
                 new SliceConsumer(true, 4)),
             new SliceRequest.Filter(SliceRequest.Verb.WATCH, lane, List.of(digest)),
             new SliceRequest.Follow(lane, position, 4, true),

@@ -15,7 +15,7 @@ class DeparturesTest {
 
   @Test
   void onlyTheReplicaInUseRemembersAGatewayAndHowItLeft() {
-    rig.census = new Census("", "", 0, 0, 0, 0, 0, 0, 1, true, List.of(), Census.Warnings.NONE);
+    rig.census = new Census("", "", 0, 0, 0, 0, 0, 0, 1, true, List.of(), Census.Warnings.NONE, "");
     rig.gateway.sendCensus();
     rig.run(3);
     rig.first.closeLinks();
