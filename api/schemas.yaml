@@ -163,6 +163,7 @@ $defs:
     properties:
       type: { const: leave }
       topic: { $ref: "#/$defs/Topic" }
+      id: { description: "This tab, in case it joined only on an earlier connection.", type: string, minLength: 1, maxLength: 64 }
 
   # Frames that a server sends.
   AuthedFrame:

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import lantern.base.meter.PresenceMeters;
 import lantern.base.topic.Topic;
+import lantern.edge.presence.Attendee;
 import lantern.edge.presence.Presence;
 
 /** A world's members of rooms, and the rosters that they should have. */
@@ -20,11 +21,14 @@ public final class Gathering {
   public final PresenceMeters meters = new PresenceMeters();
   public final List<Guest> guests = new ArrayList<>();
 
+  final RosterJudge judge;
+
   private final World world;
   private final Map<Program, Presence> ports = new HashMap<>();
 
   public Gathering(World world) {
     this.world = world;
+    this.judge = new RosterJudge(world, guests);
   }
 
   /** A world with random faults, gateways and often columns, in which tabs come, change and go. */
@@ -76,7 +80,7 @@ public final class Gathering {
     var presence =
         new Presence(
             () -> world.topology,
-            Revoker.publisherOf(process),
+            judge.watching(process, Revoker.publisherOf(process)),
             meters,
             world.random.split(),
             process::wake,
@@ -87,6 +91,7 @@ public final class Gathering {
 
   private void play() {
     var rooms = List.of(world.any(world.topics), world.any(world.topics), world.any(world.topics));
+    judge.disastersEndNanos = Long.MAX_VALUE;
     var nemesis = new Nemesis(world);
     var storms = new Storms(world);
     for (long endNanos = SECONDS.toNanos(40); world.time.nowNanos() < endNanos; ) {
@@ -104,10 +109,52 @@ public final class Gathering {
     world.author.stop();
     nemesis.outlastOneFault();
     storms.finish();
+    judge.disastersEndNanos = world.time.nowNanos();
     world.settle().runFor(RIGHT_AFTER_FAULTS);
     requireRightWithin(Duration.ZERO);
     guests.forEach(Guest::changeState);
     world.any(guests).leave();
     requireRightWithin(Duration.ofSeconds(10));
+    for (int round = 0; round < 2; round++) playOneFault(rooms.getFirst());
+  }
+
+  /**
+   * Random faults leave the guide's times little chance to run out, so these come one at a time.
+   */
+  private void playOneFault(Topic room) {
+    var lane = Attendee.rosterOf(room).lane(world.topology);
+    var gateway = world.any(world.gateways);
+    var leader = world.leaders(lane).getFirst();
+    var party = new ArrayList<Guest>();
+    for (int i = 0; i < 9; i++) {
+      party.add(join(room, i % 3 == 0 ? world.hosts() : List.of(i % 3 == 1 ? leader : gateway)));
+    }
+    world.runFor(Duration.ofSeconds(12));
+    for (Guest guest : party.subList(1, party.size())) {
+      for (int i = 0; i < 2; i++) {
+        world.time.after(world.random.nextLong(SECONDS.toNanos(25)), () -> act(guest));
+      }
+    }
+    world.runFor(Duration.ofMillis(world.random.nextInt(15_000)));
+    Runnable mend =
+        world.random.nextBoolean()
+            ? gateway.kill(true)::start
+            : world.isolate(world.in(gateway.region));
+    int lastsMillis = world.random.nextInt(1000, 45_000);
+    world.runFor(Duration.ofMillis(lastsMillis));
+    mend.run();
+    world.runFor(Duration.ofMillis(65_000 - lastsMillis)).settle();
+  }
+
+  private void act(Guest guest) {
+    switch (world.random.nextInt(8)) {
+      case 0 -> guest.leave();
+      case 1 -> guest.leaveThrough(world.any(world.hosts()));
+      case 2 -> guest.vanish(world.random.nextBoolean());
+      case 3, 4 -> guest.changeState();
+      default -> {
+        if (guest.isIn()) guest.moveTo(world.any(world.hosts()));
+      }
+    }
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -19,6 +20,7 @@ import lantern.edge.presence.RosterWatches;
 /** A tab in one room, which joins again wherever it reconnects. Its state is a rising number. */
 public final class Guest implements Outlet, RosterWatches.Wire {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(300);
+  private static final String TAB = "\"tab\"";
   private static final Pattern COUNT = Pattern.compile("\"count\":(\\d+)");
   private static final Pattern MEMBER =
       Pattern.compile("\\{\"user\":\"(\\w+)\",\"id\":\"tab\",\"info\":null,\"state\":(\\d+)}");
@@ -35,11 +37,22 @@ public final class Guest implements Outlet, RosterWatches.Wire {
 
   final Topic room;
   int state;
+  Program process;
+
+  /** When it joined on this connection, unless it has since been refused. */
+  Long joinedNanos;
+
+  /** When it told a process that it had left. */
+  Long leftNanos;
+
+  Long goneNanos;
+
+  private final NavigableMap<Long, Integer> statesSent = new TreeMap<>();
+  private Set<String> listedOnThisConnection = Set.of();
 
   private final World world;
   private final Gathering gathering;
   private List<? extends Host> hosts;
-  private Program process;
   private Session session;
   private RosterWatches watches;
   private boolean isIn = true;
@@ -61,8 +74,27 @@ public final class Guest implements Outlet, RosterWatches.Wire {
   }
 
   public void leave() {
-    if (isIn && session != null) watches.attendee.leave(room);
-    isIn = false;
+    if (isIn && session != null) {
+      watches.attendee.leave(room, TAB);
+      leftNanos = world.time.nowNanos();
+    }
+    vanish(true);
+  }
+
+  /** It reconnects, and leaves before it has joined again. */
+  public void leaveThrough(Host host) {
+    if (!isIn) return;
+    disconnect();
+    connect(host.running());
+    leave();
+  }
+
+  /** Its own connection stays in the room. */
+  public void leaveOnASecondConnection(Host host) {
+    var other = host.running().delivery().open(this, host.nowNanos());
+    new RosterWatches(gathering.portOf(host.running()), other, this, person())
+        .attendee.leave(room, TAB);
+    other.close();
   }
 
   /**
@@ -70,6 +102,7 @@ public final class Guest implements Outlet, RosterWatches.Wire {
    */
   public void vanish(boolean silently) {
     if (!silently) disconnect();
+    if (isIn) goneNanos = world.time.nowNanos();
     isIn = false;
   }
 
@@ -78,6 +111,8 @@ public final class Guest implements Outlet, RosterWatches.Wire {
     if (session == null) return;
     session.close();
     session = null;
+    joinedNanos = null;
+    listedOnThisConnection = Set.of();
     watches.attendee.end(true);
   }
 
@@ -88,6 +123,14 @@ public final class Guest implements Outlet, RosterWatches.Wire {
 
   boolean isIn() {
     return isIn;
+  }
+
+  boolean isListable() {
+    return isIn && joinedNanos != null;
+  }
+
+  int stateSentBy(long nanos) {
+    return statesSent.floorEntry(nanos).getValue();
   }
 
   boolean sees(Map<String, Integer> right) {
@@ -102,7 +145,9 @@ public final class Guest implements Outlet, RosterWatches.Wire {
     if (session == null || hasJoined || process.isPaused()) return;
     hasJoined = true;
     watches.attendee.noteHeard();
-    watches.attendee.join(room, "\"tab\"", String.valueOf(state));
+    if (joinedNanos == null) joinedNanos = world.time.nowNanos();
+    statesSent.put(world.time.nowNanos(), state);
+    watches.attendee.join(room, TAB, String.valueOf(state));
   }
 
   private void connect(Program next) {
@@ -110,8 +155,16 @@ public final class Guest implements Outlet, RosterWatches.Wire {
     process = next;
     hasJoined = false;
     session = process.delivery().open(this, process.nowNanos());
-    var person = new Attendee.Person('"' + user + '"', "null");
-    watches = new RosterWatches(gathering.portOf(process), session, this, person);
+    watches = new RosterWatches(gathering.portOf(process), session, this, person());
+  }
+
+  private Attendee.Person person() {
+    return new Attendee.Person('"' + user + '"', "null");
+  }
+
+  @Override
+  public boolean withholds(Frame.Latest latest) {
+    return watches.withholds(latest);
   }
 
   @Override
@@ -126,7 +179,10 @@ public final class Guest implements Outlet, RosterWatches.Wire {
     Judge.require(
         topic.equals(room) && states.size() == (count > 50 ? 0 : count),
         "a roster lists each tab once, or has only a count");
+    Judge.require(text.startsWith("{\"count\":"), "no client is sent a handover");
     gathering.shown(room, states);
+    gathering.judge.sent(this, listedOnThisConnection);
+    listedOnThisConnection = states.keySet();
     everSeen.addAll(states.keySet());
     rosters++;
   }
@@ -134,6 +190,7 @@ public final class Guest implements Outlet, RosterWatches.Wire {
   @Override
   public void putRefusedJoin(Frame.Failure why) {
     refusal = why;
+    joinedNanos = null;
     hasJoined = false;
   }
 

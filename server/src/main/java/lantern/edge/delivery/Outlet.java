@@ -36,6 +36,11 @@ public interface Outlet {
   /** Always accepts the frame, room or not. */
   void send(Frame frame);
 
+  /** Whether the client is not to see this value. If it is, {@link #send} follows at once. */
+  default boolean withholds(Frame.Latest latest) {
+    return false;
+  }
+
   /** False if some bytes had to wait: the session then has no turn until {@link Session#resume}. */
   boolean flush();
 

@@ -140,7 +140,7 @@ final class ValueWatch extends Subscription {
     if (!maySend(data)) return false;
     epoch = feed.epoch();
     seq = at.seq();
-    session.deliver(feed, latest, data);
+    if (!session.outlet().withholds(latest)) session.deliver(feed, latest, data);
     sentNanos = session.nowNanos();
     isResting = pace != WatchPace.AT_ONCE && values.resting(pace).add(this);
     return true;

@@ -95,6 +95,9 @@ public final class ClientPort implements AutoCloseable {
       Meters meters,
       Predicate<Region> isBarredByFile) {}
 
+  /** For the last members' leaves to be sent to their rooms' leaders. */
+  private static final Duration LAST_NOTES = Duration.ofMillis(600);
+
   private final PortLimits limits;
   private final SealDesk seals;
   private final Screen screen;
@@ -204,9 +207,12 @@ public final class ClientPort implements AutoCloseable {
     }
     waitWhile(() -> true, startNanos + atMost.toNanos() / 2);
     admission.stopPublishes();
+    boolean hasMembers = admission.meters.presence.members.sum() > 0;
     // A publish in flight gets its answer, which takes at most 5 s, however short the drain.
     waitWhile(() -> admission.publishes.get() > 0, System.nanoTime() + SECONDS.toNanos(5));
     waitWhile(() -> admission.subscribers.get() > 0, startNanos + atMost.toNanos());
+    waitWhile(() -> hasMembers, System.nanoTime() + LAST_NOTES.toNanos());
+    admission.noteDrained();
   }
 
   /**

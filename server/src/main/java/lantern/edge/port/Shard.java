@@ -62,6 +62,7 @@ final class Shard {
   final Publishes publishes;
   final Histories histories;
   final Subscribers subscribers;
+  final StaleSockets staleSockets;
   final EndedConnections ended;
   final HeldInput heldInput;
   final Evictions evictions;
@@ -98,6 +99,7 @@ final class Shard {
     int starts = parts.tls().isPresent() ? TLS_STARTS_AT_A_TIME : STARTS_AT_A_TIME;
     this.lobby = new Lobby<>(starts, this::start, this::sendAway, System.nanoTime());
     this.subscribers = new Subscribers(admission, parts.wallClock());
+    this.staleSockets = new StaleSockets(subscribers, admission, System.nanoTime());
     this.heldInput = new HeldInput(limits.inputBytes());
     this.evictions = new Evictions(admission);
     this.reloadTurns =
@@ -220,6 +222,7 @@ final class Shard {
         pressure.lingerNanos(delivery.takeLiveTurns(), nowNanos), Pressure.WRITE_NANOS);
     subscribers.dismissSome(admission.dismissalsPerTick.getAsLong());
     if (configChanges.take()) subscribers.endTopicsKeptElsewhere(names);
+    staleSockets.tick(nowNanos);
     tally = delivery.tally();
     publishes.replies.report(nowNanos);
     wake();
@@ -231,7 +234,7 @@ final class Shard {
     subscribers.rejectExpired();
     revocations.work(nowNanos);
     // A replica that is stopping waits until it has no publish in hand, and notes are publishes.
-    if (admission.takesPublishes()) presence.work(nowNanos);
+    if (!admission.isDrained()) presence.work(nowNanos);
     boolean more = delivery.work(nowNanos);
     if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
     lobby.work(Polls.areBehind(), nowNanos);

@@ -148,9 +148,23 @@ abstract class Subscriber extends Client implements Outlet {
 
   @Override
   public boolean isAtTokensLimit() {
-    return maxTopics != TokenLimits.UNLIMITED
-        && user() instanceof String user
-        && shard.admission.subscriptions.heldBy(user) >= maxTopics;
+    if (maxTopics == TokenLimits.UNLIMITED
+        || !(user() instanceof String user)
+        || shard.admission.subscriptions.heldBy(user) < maxTopics) {
+      return false;
+    }
+    shard.staleSockets.noteRefused(this, user, System.nanoTime());
+    return true;
+  }
+
+  /** Sends something that a living client, or at least its machine, will answer. */
+  void askForSignOfLife() {
+    if (session != null && session.waitingRequests() == 0) session.say(new Frame.Ping());
+  }
+
+  /** Whether it has given no sign of life since it was asked for one. */
+  boolean hasVanishedSince(long askedNanos) {
+    return Transport.hasAcknowledgedNothingFor(System.nanoTime() - askedNanos, wire.channel());
   }
 
   @Override

@@ -85,6 +85,12 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   /** The latest ping's payload, while the wire is too full for its pong. */
   private byte @Nullable [] unansweredPing;
 
+  /** A ping is due, and the wire is too full for it. */
+  private boolean owesPing;
+
+  /** It has sent nothing since it was last asked for a sign of life. */
+  private boolean isAwaited;
+
   WebSocket(Shard shard, ClientWire wire) {
     super(shard, wire);
   }
@@ -124,6 +130,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   void read(Object message) {
     Session session = session();
     if (session == null) return;
+    isAwaited = false;
     if (rosters != null) rosters.attendee.noteHeard();
     switch (message) {
       case TextWebSocketFrame _, ContinuationWebSocketFrame _ ->
@@ -166,6 +173,11 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   }
 
   @Override
+  public boolean withholds(Frame.Latest latest) {
+    return rosters != null && rosters.withholds(latest);
+  }
+
+  @Override
   public void send(Frame frame) {
     if (rosters != null) {
       if (frame instanceof Frame.Authed) rosters.attendee.become(PresenceJson.person(sub, grant));
@@ -201,6 +213,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   @Override
   void drained() {
     pong();
+    if (owesPing) probe();
     super.drained();
   }
 
@@ -245,9 +258,24 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   @Override
   public void probe() {
-    if (wire.isBlocked()) return;
+    owesPing = wire.isBlocked();
+    if (owesPing || closing) return;
     putHeader(FINAL_PING, 0);
     wire.flush();
+  }
+
+  @Override
+  void askForSignOfLife() {
+    isAwaited = true;
+    probe();
+  }
+
+  /** A slow reader's ping waits behind its events, and its answer may be waiting for us. */
+  @Override
+  boolean hasVanishedSince(long askedNanos) {
+    boolean isReading = wire.drainedNanos() - askedNanos > 0;
+    if (wire.valve.isShut() || isReading) return isAwaited && super.hasVanishedSince(askedNanos);
+    return isAwaited && !shard.hasYetToRead(wire.channel());
   }
 
   private void leaveRooms(boolean mayReturn) {
@@ -290,8 +318,8 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
         case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
         case ClientFrame.Join join ->
             PresenceJson.join(join, shard.names, grant, rostersOn(session));
-        case ClientFrame.Leave(String name) ->
-            Topic.parse(name).ifPresent(rostersOn(session).attendee::leave);
+        case ClientFrame.Leave leave ->
+            PresenceJson.leave(leave, shard.names, grant, rostersOn(session).attendee);
         case ClientFrame.Unsubscribe(String name) when name.isEmpty() -> session.answerRoundTrip();
         case ClientFrame.Unsubscribe(String name) ->
             Topic.parse(name)

@@ -1,11 +1,14 @@
 package lantern.edge.presence;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
+import lantern.base.presence.MemberNote;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
@@ -29,7 +32,10 @@ public final class Attendee {
   // TCP takes minutes to notice a peer that has vanished, so a silent one is asked.
   private static final long PROBE_NANOS = SECONDS.toNanos(5);
   private static final long LOST_NANOS = SECONDS.toNanos(10);
-  private static final long UNLISTED_NANOS = PROBE_NANOS + SECONDS.toNanos(30);
+  private static final long UNLISTED_NANOS = PROBE_NANOS + MemberNote.STAY_NANOS;
+
+  /** Input that comes sooner after a roster without its tab may be from before that tab left. */
+  private static final long MISSED_NANOS = SECONDS.toNanos(1);
 
   /**
    * What the token vouches for.
@@ -44,16 +50,23 @@ public final class Attendee {
     final Topic roster;
     String id = "";
     String state = "";
-    long joinedNanos;
+    Tab.Arrival arrival;
     boolean isWatching;
 
-    /** It has had a roster with itself in it. An earlier one may be from long ago. */
-    boolean hasSeenItself;
+    /** The same tab has since joined on another of this thread's connections. */
+    boolean hasGivenWay;
+
+    /** Since when the room's roster has lacked it. */
+    OptionalLong missedNanos = OptionalLong.empty();
+
+    /** Of the last roster that it was sent. */
+    long sentDigest;
 
     /** Null while it is not listed. */
     @Nullable Tab tab;
 
-    Joined(Topic topic, Topic roster) {
+    Joined(Topic topic, Topic roster, Tab.Arrival arrival) {
+      this.arrival = arrival;
       this.topic = topic;
       this.roster = roster;
     }
@@ -89,19 +102,34 @@ public final class Attendee {
     if (room == null && connection != null) room = enter(topic, connection);
     if (room == null) return;
     if (!id.equals(room.id)) rename(room);
+    if (room.hasGivenWay) arriveAgain(room);
     room.id = id;
     room.state = state;
     update(room);
   }
 
   public void leave(Topic topic) {
-    if (find(it -> it.topic.equals(topic)) instanceof Joined room) leave(room);
+    if (find(it -> it.topic.equals(topic)) instanceof Joined room) depart(room);
+  }
+
+  /**
+   * The same for a tab that may have joined only on an earlier connection. The token must cover the
+   * topic.
+   */
+  public void leave(Topic topic, String id) {
+    boolean hasJoined = find(it -> it.topic.equals(topic) && it.id.equals(id)) != null;
+    leave(topic);
+    if (hasJoined || !hasRoster(topic)) return;
+    var room = new Joined(topic, rosterOf(topic), presence.nextArrival());
+    room.id = id;
+    sayItHasLeft(room);
   }
 
   /** Takes a new token's grant, which may cover fewer rooms. */
   public void permit(Predicate<Topic> topics) {
     for (Joined room : List.copyOf(rooms)) {
       if (topics.test(room.topic)) continue;
+      sayItHasLeft(room);
       expel(
           room.roster.name(), ErrorCode.FORBIDDEN, "the new token's presence does not cover this");
     }
@@ -118,7 +146,15 @@ public final class Attendee {
   public void noteHeard() {
     boolean wasSilent = silentNanos() >= LOST_NANOS;
     heardNanos = probedNanos = presence.nowNanos();
-    if (wasSilent) List.copyOf(rooms).forEach(this::update);
+    boolean hasNews = wasSilent;
+    for (Joined room : rooms) {
+      if (!wasMissedBy(heardNanos, room)) continue;
+      // A leave on another connection may have ended this one, which turns out to be in use.
+      arriveAgain(room);
+      room.missedNanos = OptionalLong.of(heardNanos);
+      hasNews = true;
+    }
+    if (hasNews) List.copyOf(rooms).forEach(this::update);
   }
 
   /**
@@ -128,15 +164,12 @@ public final class Attendee {
    */
   public void end(boolean mayReturn) {
     if (connection == null) return;
+    if (!mayReturn) rooms.forEach(this::sayItHasLeft);
     connection = null;
     if (silentNanos() < PROBE_NANOS) heardNanos = presence.nowNanos() - PROBE_NANOS;
     for (Joined room : List.copyOf(rooms)) {
-      if (mayReturn && room.tab instanceof Tab tab) {
-        presence.noteEnded(tab);
-        update(room);
-      } else {
-        leave(room);
-      }
+      if (room.tab == null) leave(room);
+      else update(room);
     }
   }
 
@@ -148,19 +181,28 @@ public final class Attendee {
     update(room);
   }
 
-  /** Returns the topic under which the client is to be sent this roster, or null for none. */
-  @Nullable Topic take(Topic roster, byte[] json) {
-    if (!(find(it -> it.roster.equals(roster)) instanceof Joined room)) return null;
-    boolean isOnlyACount = json.length < 2 || json[json.length - 2] != ']';
-    if (room.tab instanceof Tab tab) {
-      tab.room.noteRoster(isOnlyACount);
-      if (!room.hasSeenItself) {
-        room.hasSeenItself = isOnlyACount || new String(json, UTF_8).contains(tab.name);
-      }
+  /** Returns whether the client should be sent this roster: it includes the client, and is news. */
+  boolean consider(Topic roster, byte[] data) {
+    if (!(find(it -> it.roster.equals(roster)) instanceof Joined room)) return false;
+    if (!(presence.read(data) instanceof Presence.Reading read)) return false;
+    if (room.tab instanceof Tab tab) tab.room.noteRoster(read.roster().members() == null);
+    if (!read.roster().includes(nameIn(room))) {
+      if (room.missedNanos.isEmpty()) room.missedNanos = OptionalLong.of(presence.nowNanos());
+      return false;
     }
-    if (!room.hasSeenItself) return null;
+    boolean wasMissed = room.missedNanos.isPresent();
+    room.missedNanos = OptionalLong.empty();
+    if (wasMissed) room.sentDigest = 0;
+    return read.digest() != room.sentDigest;
+  }
+
+  /** Sends a roster that it has just considered. */
+  void show(Topic roster, byte[] data, RosterWatches.Wire wire) {
+    Joined room = requireNonNull(find(it -> it.roster.equals(roster)));
+    Presence.Reading read = requireNonNull(presence.read(data));
+    room.sentDigest = read.digest();
     presence.meters.rosters.increment();
-    return room.topic;
+    wire.putRoster(room.topic, read.shown());
   }
 
   void noteExpired(Topic roster) {
@@ -182,8 +224,17 @@ public final class Attendee {
         new Frame.Failure(why.code(), why.message(), room.topic.name(), why.regions()));
   }
 
-  void leave(Tab tab) {
-    if (find(it -> tab.equals(it.tab)) instanceof Joined room) leave(room);
+  /** Another connection of the same tab has taken that one's place. */
+  void giveWay(Tab tab) {
+    Joined room = requireNonNull(find(it -> tab.equals(it.tab)));
+    room.tab = null;
+    room.hasGivenWay = true;
+    if (connection == null) leave(room);
+  }
+
+  /** When it is unlisted, if nothing more is heard from it. */
+  long expiryNanos() {
+    return heardNanos + UNLISTED_NANOS;
   }
 
   void review() {
@@ -191,15 +242,25 @@ public final class Attendee {
       if (silentNanos() >= UNLISTED_NANOS) List.copyOf(rooms).forEach(this::leave);
       return;
     }
-    if (presence.nowNanos() - probedNanos >= PROBE_NANOS) {
+    boolean isMissed =
+        find(it -> wasMissedBy(presence.nowNanos(), it) && !wasMissedBy(probedNanos, it)) != null;
+    if (isMissed || presence.nowNanos() - probedNanos >= PROBE_NANOS) {
       probedNanos = presence.nowNanos();
       connection.wire.probe();
     }
     if (silentNanos() >= LOST_NANOS) List.copyOf(rooms).forEach(this::update);
   }
 
+  private static boolean wasMissedBy(long nanos, Joined room) {
+    return room.missedNanos.isPresent() && nanos - room.missedNanos.getAsLong() >= MISSED_NANOS;
+  }
+
+  private static boolean hasRoster(Topic topic) {
+    return topic.project().getBytes(UTF_8).length <= MAX_PROJECT_BYTES;
+  }
+
   private @Nullable Joined enter(Topic topic, RosterWatches connection) {
-    if (topic.project().getBytes(UTF_8).length > MAX_PROJECT_BYTES) {
+    if (!hasRoster(topic)) {
       String message = "presence needs a topic whose first two segments are under 180 bytes";
       connection.refuseJoin(topic.name(), ErrorCode.BAD_TOPIC, message);
       return null;
@@ -209,7 +270,7 @@ public final class Attendee {
       connection.refuseJoin(topic.name(), ErrorCode.TOO_MANY_TOPICS, message);
       return null;
     }
-    var room = new Joined(topic, rosterOf(topic));
+    var room = new Joined(topic, rosterOf(topic), presence.nextArrival());
     rooms.add(room);
     presence.attendees.add(this);
     connection.watch(room.roster);
@@ -223,44 +284,78 @@ public final class Attendee {
     if (connection != null) connection.unwatch(room.roster);
   }
 
+  private void depart(Joined room) {
+    sayItHasLeft(room);
+    leave(room);
+  }
+
+  /** Even if it is not listed here, since it may be on an earlier connection. */
+  private void sayItHasLeft(Joined room) {
+    if (room.tab == null && !room.hasGivenWay && !room.id.isEmpty()) list(room);
+    if (room.tab != null) presence.remove(room.tab, true);
+    room.tab = null;
+  }
+
   private void rename(Joined room) {
-    unlist(room);
-    room.joinedNanos = presence.nowNanos();
+    sayItHasLeft(room);
+    arriveAgain(room);
+  }
+
+  /** Makes this its tab's latest connection. */
+  private void arriveAgain(Joined room) {
+    room.arrival = presence.nextArrival();
+    room.hasGivenWay = false;
+    if (!(room.tab instanceof Tab tab)) return;
+    tab.arrival = room.arrival;
+    tab.room.notes.noteChange(tab.room);
   }
 
   /** Makes its listing match what is known of it. */
   private void update(Joined room) {
-    if (!room.isWatching || silentNanos() >= UNLISTED_NANOS) {
+    if (!room.isWatching || room.hasGivenWay || silentNanos() >= UNLISTED_NANOS) {
       unlist(room);
       return;
     }
+    if (room.tab == null) list(room);
+    if (room.hasGivenWay) return;
+    if (!(room.tab instanceof Tab tab)) {
+      String message = "no room for more members of this user or project; retry later";
+      expel(room.roster.name(), ErrorCode.OVERLOADED, message);
+      return;
+    }
     String rest = ",\"info\":" + person.info + ",\"state\":" + room.state + "}";
-    Tab tab = room.tab == null ? list(room, rest) : room.tab;
     boolean isLost = connection == null || silentNanos() >= LOST_NANOS;
-    if (tab == null || (tab.rest.equals(rest) && tab.isLost == isLost)) return;
+    if (tab.rest.equals(rest) && tab.isLost == isLost) return;
+    // The leader counts down a lost member's time, however crowded the room.
+    if (tab.isLost && !isLost) tab.room.notes.noteChange(tab.room);
     tab.rest = rest;
     tab.isLost = isLost;
     tab.room.noteState();
   }
 
-  private @Nullable Tab list(Joined room, String rest) {
-    if (connection == null) return null;
-    String name = "{\"user\":" + person.user + ",\"id\":" + room.id;
+  /** Does nothing if its user or project has no room. */
+  private void list(Joined room) {
+    if (connection == null) return;
+    String name = nameIn(room);
     int chars = name.length() + person.info.length() + 2 * room.roster.name().length();
-    if (!(connection.wire.tryKeepPastClose(room.topic, TAB_BYTES + 2 * chars)
-        instanceof Runnable giveBack)) {
-      String message = "no room for more members of this user or project; retry later";
-      expel(room.roster.name(), ErrorCode.OVERLOADED, message);
-      return null;
+    if (connection.wire.tryKeepPastClose(room.topic, TAB_BYTES + 2 * chars)
+        instanceof Runnable giveBack) {
+      var tab = new Tab(this, presence.room(room.roster), name, giveBack, room.arrival);
+      room.tab = tab;
+      presence.add(tab);
     }
-    Tab tab = presence.add(this, room.roster, name, rest, giveBack, room.joinedNanos);
-    room.tab = tab;
-    return tab;
   }
 
   private void unlist(Joined room) {
-    if (room.tab != null) presence.remove(room.tab);
+    if (room.tab != null) presence.remove(room.tab, false);
     room.tab = null;
+  }
+
+  /** See {@link MemberNote.Member#name}. */
+  private String nameIn(Joined room) {
+    return room.tab instanceof Tab tab
+        ? tab.name
+        : "{\"user\":" + person.user + ",\"id\":" + room.id;
   }
 
   private long silentNanos() {

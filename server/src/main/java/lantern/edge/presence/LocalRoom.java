@@ -1,8 +1,9 @@
 package lantern.edge.presence;
 
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import lantern.base.presence.MemberNote;
 import lantern.base.topic.Topic;
 
@@ -10,10 +11,18 @@ import lantern.base.topic.Topic;
 final class LocalRoom {
   final Topic roster;
   final LaneNotes notes;
-  final SequencedSet<Tab> oldestFirst = new LinkedHashSet<>(2);
+
+  /** By name. Of a tab's connections to this thread, only the latest is here. */
+  final SequencedMap<String, Tab> oldestFirst = new LinkedHashMap<>(2);
+
+  /** Those that have left, until a stored roster shows it. */
+  final List<Tab> leavers = new ArrayList<>(0);
 
   /** How many of them the present leader has taken. */
   int takenCount;
+
+  /** How many this or an earlier leader has taken. The others are newcomers. */
+  int admittedCount;
 
   boolean wasInANote;
 
@@ -27,6 +36,10 @@ final class LocalRoom {
   LocalRoom(Topic roster, LaneNotes notes) {
     this.roster = roster;
     this.notes = notes;
+  }
+
+  boolean isEmpty() {
+    return oldestFirst.isEmpty() && leavers.isEmpty();
   }
 
   /** A tab is as present as it was, but has changed. */
@@ -49,11 +62,23 @@ final class LocalRoom {
     List<MemberNote.Member> members =
         oldestFirst.size() > MemberNote.MAX_LISTED
             ? List.of()
-            : oldestFirst.stream().map(tab -> tab.describe(nowNanos)).toList();
-    var part = new MemberNote.Part(roster, oldestFirst.size(), members, lacksRoster);
+            : oldestFirst.values().stream().map(tab -> tab.describe(nowNanos)).toList();
+    var leaves =
+        leavers.stream().filter(tab -> !tab.isLeaveTaken).map(tab -> tab.describeLeave(nowNanos));
+    int count = oldestFirst.size();
+    var part =
+        new MemberNote.Part(
+            roster, count, members, lacksRoster, leaves.toList(), count > admittedCount);
     lacksRoster = hasUnsentStates = false;
     wasInANote = true;
     return part;
+  }
+
+  void noteTaken(MemberNote.Part part) {
+    takenCount = admittedCount = part.count();
+    for (var leave : part.leaves()) {
+      for (Tab tab : leavers) tab.isLeaveTaken |= tab.arrival.serial() == leave.serial();
+    }
   }
 
   /** The leader may not have taken that part. */

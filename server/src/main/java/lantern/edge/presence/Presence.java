@@ -2,7 +2,7 @@ package lantern.edge.presence;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +20,8 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Topology;
 import lantern.base.meter.PresenceMeters;
 import lantern.base.presence.MemberNote;
+import lantern.base.presence.StoredRoster;
+import lantern.base.topic.Sha256;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +30,12 @@ public final class Presence {
 
   private static final long REVIEW_NANOS = SECONDS.toNanos(1);
 
-  private record TabName(Topic roster, String name) {
-    TabName(Tab tab) {
-      this(tab.room.roster, tab.name);
-    }
-  }
+  /**
+   * A stored roster, read once for all the members who are sent it in a row.
+   *
+   * @param digest of what they are shown
+   */
+  record Reading(byte[] data, StoredRoster roster, byte[] shown, long digest) {}
 
   final PresenceMeters meters;
 
@@ -45,7 +48,7 @@ public final class Presence {
   private final Runnable wake;
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
   private final Map<LaneId, LaneNotes> lanes = new LinkedHashMap<>();
-  private final Map<TabName, Tab> ended = new HashMap<>();
+  private @Nullable Reading lastRead;
   private long lastSerial;
   private int tabs;
   private long nowNanos;
@@ -87,8 +90,21 @@ public final class Presence {
     return tabs;
   }
 
-  Tab add(
-      Attendee owner, Topic roster, String name, String rest, Runnable giveBack, long joinedNanos) {
+  Tab.Arrival nextArrival() {
+    return new Tab.Arrival(++lastSerial, nowNanos);
+  }
+
+  /** Null if it is no roster. */
+  @Nullable Reading read(byte[] data) {
+    if (lastRead != null && Arrays.equals(lastRead.data, data)) return lastRead;
+    if (!(StoredRoster.parse(data) instanceof StoredRoster roster)) return null;
+    byte[] shown = roster.forClients().toJson();
+    lastRead = new Reading(data, roster, shown, Sha256.of(shown).getLong());
+    return lastRead;
+  }
+
+  /** The caller must add a tab to it, or a leave. */
+  LocalRoom room(Topic roster) {
     LaneNotes notes =
         lanes.compute(
             roster.lane(topology.get()),
@@ -97,26 +113,35 @@ public final class Presence {
                     ? known
                     : new LaneNotes(
                         this, MemberNote.addressOf(lane, topology.get()), random.nextLong()));
-    var tab = new Tab(owner, notes.room(roster), name, rest, giveBack, ++lastSerial, joinedNanos);
-    // First, so that the room does not empty in between.
-    tab.room.oldestFirst.add(tab);
-    dismiss(ended.get(new TabName(tab)));
-    notes.noteChange(tab.room);
-    count(1);
-    return tab;
+    return notes.room(roster);
   }
 
-  void remove(Tab tab) {
-    ended.remove(new TabName(tab), tab);
-    tab.room.oldestFirst.remove(tab);
+  /** Of two connections of one tab, the one that joined earlier gives way. */
+  void add(Tab tab) {
+    Tab other = tab.room.oldestFirst.get(tab.name);
+    boolean isLater = other == null || tab.arrival.serial() > other.arrival.serial();
+    if (isLater) tab.room.oldestFirst.put(tab.name, tab);
+    if ((isLater ? other : tab) instanceof Tab earlier) {
+      earlier.giveBack.run();
+      earlier.owner.giveWay(earlier);
+    } else {
+      count(1);
+    }
     tab.room.notes.noteChange(tab.room);
-    tab.giveBack.run();
-    count(-1);
   }
 
-  /** Its connection has ended, so it gives way if the same tab returns here. */
-  void noteEnded(Tab tab) {
-    dismiss(ended.put(new TabName(tab), tab));
+  /**
+   * @param hasLeft it has gone for certain, so its earlier connections must not outlast it
+   */
+  void remove(Tab tab, boolean hasLeft) {
+    tab.room.oldestFirst.remove(tab.name);
+    count(-1);
+    if (hasLeft) {
+      tab.room.notes.noteLeave(tab, nowNanos);
+    } else {
+      tab.room.notes.noteChange(tab.room);
+      tab.giveBack.run();
+    }
   }
 
   void send(Draft note, Consumer<Outcome> answer) {
@@ -130,10 +155,6 @@ public final class Presence {
     } else {
       onThisThread.accept(List.of(Outcome.Refused.HOME_UNREACHABLE));
     }
-  }
-
-  private static void dismiss(@Nullable Tab former) {
-    if (former != null) former.owner.leave(former);
   }
 
   private void count(int more) {

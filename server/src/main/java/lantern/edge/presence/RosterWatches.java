@@ -53,16 +53,20 @@ public final class RosterWatches {
     session.say(why);
   }
 
+  /** Answers {@link lantern.edge.delivery.Outlet#withholds}. */
+  public boolean withholds(Frame.Latest latest) {
+    if (!latest.topic().isHidden()) return false;
+    if (latest instanceof Frame.NoValue it && it.reason() != Frame.Absence.UNUSED) {
+      attendee.noteExpired(it.topic());
+    }
+    return !(latest instanceof Frame.Value it && attendee.consider(it.topic(), it.data()));
+  }
+
   /** Call it with each of the session's frames. If it takes one, that must not be sent. */
   public boolean takes(Frame frame) {
     switch (frame) {
       case Frame.Watching it when it.topic().isHidden() -> attendee.watching(it.topic());
-      case Frame.NoValue it when it.topic().isHidden() -> {
-        if (it.reason() != Frame.Absence.UNUSED) attendee.noteExpired(it.topic());
-      }
-      case Frame.Value it when it.topic().isHidden() -> {
-        if (attendee.take(it.topic(), it.data()) instanceof Topic to) wire.putRoster(to, it.data());
-      }
+      case Frame.Value it when it.topic().isHidden() -> attendee.show(it.topic(), it.data(), wire);
       case Frame.Failure it when refusals.remove(it) -> wire.putRefusedJoin(it);
       case Frame.Failure it
           when it.topic() instanceof String topic

@@ -4,8 +4,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import lantern.base.presence.MemberNote;
 
-/** One connection's entry in one room. It outlasts a connection that is lost. */
+/** One connection's entry in one room. It outlasts a connection that is lost, and a leave. */
 final class Tab {
+  /** Tells a tab's joins apart, and which is later. */
+  record Arrival(long serial, long atNanos) {}
+
   final LocalRoom room;
 
   /** See {@link MemberNote.Member#name}. */
@@ -16,31 +19,34 @@ final class Tab {
 
   final Attendee owner;
 
-  String rest;
+  Arrival arrival;
+  String rest = "";
   boolean isLost;
 
-  private final long serial;
-  private final long joinedNanos;
+  // Once it has left.
+  long leftNanos;
+  boolean isLeaveTaken;
 
-  Tab(
-      Attendee owner,
-      LocalRoom room,
-      String name,
-      String rest,
-      Runnable giveBack,
-      long serial,
-      long joinedNanos) {
+  Tab(Attendee owner, LocalRoom room, String name, Runnable giveBack, Arrival arrival) {
     this.owner = owner;
     this.room = room;
     this.name = name;
-    this.rest = rest;
     this.giveBack = giveBack;
-    this.serial = serial;
-    this.joinedNanos = joinedNanos;
+    this.arrival = arrival;
   }
 
   MemberNote.Member describe(long nowNanos) {
-    long ageMillis = NANOSECONDS.toMillis(Math.max(0, nowNanos - joinedNanos));
-    return new MemberNote.Member(serial, name, rest, isLost, ageMillis);
+    long lastsMillis = isLost ? millis(owner.expiryNanos() - nowNanos) : 0;
+    return new MemberNote.Member(
+        arrival.serial, name, rest, isLost, millis(nowNanos - arrival.atNanos), lastsMillis);
+  }
+
+  MemberNote.Leave describeLeave(long nowNanos) {
+    return new MemberNote.Leave(
+        arrival.serial, name, millis(nowNanos - arrival.atNanos), millis(nowNanos - leftNanos));
+  }
+
+  private static long millis(long nanos) {
+    return NANOSECONDS.toMillis(Math.max(0, nanos));
   }
 }

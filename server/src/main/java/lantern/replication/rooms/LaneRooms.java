@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
@@ -20,6 +23,7 @@ import lantern.base.fairness.FairQueue;
 import lantern.base.fairness.Shares;
 import lantern.base.presence.MemberNote;
 import lantern.base.presence.MemberNote.Part;
+import lantern.base.presence.StoredRoster;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Sha256;
@@ -30,8 +34,8 @@ final class LaneRooms {
   /** Senders are heard every 2 s, and each must be told once that the leader is new. */
   private static final long LISTEN_NANOS = SECONDS.toNanos(5);
 
-  /** A sender that died may have been heard 2 s before, and its members stay for 30. */
-  private static final long LAPSE_NANOS = SECONDS.toNanos(32);
+  /** How often the rooms that time alone can change are looked at. */
+  private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
 
   private static final int ROUNDS_PER_SECOND = 20;
   private static final long SECOND_NANOS = SECONDS.toNanos(1);
@@ -41,16 +45,21 @@ final class LaneRooms {
   private static final long LEAST_WAIT_NANOS = MILLISECONDS.toNanos(250);
   private static final long MOST_WAIT_NANOS = SECONDS.toNanos(5);
 
-  // What they take of the heap, beyond their text. A part pays for a whole room.
+  /** What a part takes of the heap, beyond its text and its members. It pays for a whole room. */
   private static final long PART_BYTES = 512;
-  private static final int MEMBER_BYTES = 160;
 
-  private static final class Sender {
+  private static final class Sender extends NoteSender {
     /** The bytes that its part of each has taken. */
     final Map<OpenRoom, Long> rooms = new LinkedHashMap<>(2);
 
+    /** Where it has told of a leave, with the number of the first roster that shows it. */
+    final Map<OpenRoom, Long> unstoredLeaves = new HashMap<>(0);
+
     long lastNote;
-    long heardNanos;
+
+    Sender(long id) {
+      super(id);
+    }
   }
 
   private static final class OpenRoom {
@@ -58,7 +67,7 @@ final class LaneRooms {
     final Roster roster = new Roster();
     long dueNanos;
 
-    /** It waits for its time or its turn, or is being written. */
+    /** It waits for the last leader's roster, its time or its turn, or is being written. */
     boolean isInLine;
 
     boolean hasChanged;
@@ -66,7 +75,12 @@ final class LaneRooms {
     /** Of the stored roster, or 0 if that is not known to be there. */
     long storedDigest;
 
-    /** What it has taken of the memory itself, while it has no part to pay for it. */
+    // Its rosters are numbered as they are made.
+    long lastMade;
+    long lastStored;
+    long writtenNanos;
+
+    /** What it has taken of the memory itself, since no part pays for that. */
     long ownBytes;
 
     OpenRoom(Topic topic, long dueNanos) {
@@ -83,10 +97,18 @@ final class LaneRooms {
   private final Queue<OpenRoom> resting =
       new PriorityQueue<>(Comparator.comparingLong(room -> room.dueNanos));
   private final FairQueue<String, OpenRoom> due = new FairQueue<>();
+  private final Set<OpenRoom> fading = new LinkedHashSet<>();
+  private final SequencedSet<OpenRoom> oldestRosterFirst = new LinkedHashSet<>();
+
+  /** Empty until rosters may have a handover. Then, how often each is stored again. */
+  private OptionalLong renewalNanos = OptionalLong.empty();
+
+  private long nextReviewNanos;
   private long nextRoundNanos;
   private boolean isWriting;
 
   LaneRooms(Shares<String> memory, PublishService writer, long bytesPerSecond, long nowNanos) {
+    this.nextReviewNanos = nowNanos;
     this.memory = memory;
     this.writer = writer;
     this.roundBytes = bytesPerSecond / ROUNDS_PER_SECOND;
@@ -95,30 +117,37 @@ final class LaneRooms {
 
   Outcome take(MemberNote note, long nowNanos) {
     long id = note.sender();
-    Sender sender = leastRecentFirst.get(id) instanceof Sender known ? known : new Sender();
+    Sender sender = leastRecentFirst.get(id) instanceof Sender known ? known : new Sender(id);
     if (note.follows() > sender.lastNote || note.number() <= sender.lastNote) {
       return new Outcome.WrongSeq(sender.lastNote);
     }
-    if (note.follows() == 0) empty(id, sender, nowNanos);
+    if (note.follows() == 0) empty(sender, nowNanos);
+    // Its members' expiries may have been stored while it was silent.
+    if (sender.isSilent(nowNanos)) sender.rooms.keySet().forEach(this::noteChange);
     sender.lastNote = note.number();
     sender.heardNanos = nowNanos;
     leastRecentFirst.putLast(id, sender);
     int taken = 0;
-    while (taken < note.parts().size() && tryTake(id, sender, note.parts().get(taken), nowNanos)) {
+    while (taken < note.parts().size() && tryTake(sender, note.parts().get(taken), nowNanos)) {
       taken++;
     }
-    return new Outcome.Stored(new Cursor(Epoch.NONE, taken), false);
+    sender.unstoredLeaves.entrySet().removeIf(it -> it.getKey().lastStored >= it.getValue());
+    return new Outcome.Stored(new Cursor(Epoch.NONE, taken), !sender.unstoredLeaves.isEmpty());
+  }
+
+  /** From now on each roster has a handover, and is stored so often that it does not expire. */
+  void storeHandovers(long everyNanos) {
+    if (renewalNanos.isEmpty()) List.copyOf(oldestRosterFirst).forEach(this::noteChange);
+    renewalNanos = OptionalLong.of(everyNanos);
   }
 
   /** Returns the latest time for the next turn. */
   long turn(long nowNanos) {
     if (leastRecentFirst.isEmpty() && rooms.isEmpty()) return Long.MAX_VALUE;
-    while (nowNanos >= nextLapseNanos()) {
-      var silent = leastRecentFirst.pollFirstEntry();
-      empty(silent.getKey(), silent.getValue(), nowNanos);
-    }
+    if (nowNanos >= nextReviewNanos) age(nowNanos);
     if (nowNanos >= nextWriteNanos()) write(nowNanos);
-    return Math.min(nextLapseNanos(), nextWriteNanos());
+    long next = Math.min(nextReviewNanos, nextWriteNanos());
+    return next;
   }
 
   /** This replica no longer leads. */
@@ -129,9 +158,28 @@ final class LaneRooms {
     for (OpenRoom room : rooms.values()) setOwnBytes(room, 0);
   }
 
-  private long nextLapseNanos() {
-    if (leastRecentFirst.isEmpty()) return Long.MAX_VALUE;
-    return leastRecentFirst.firstEntry().getValue().heardNanos + LAPSE_NANOS;
+  private void age(long nowNanos) {
+    nextReviewNanos = nowNanos + REVIEW_NANOS;
+    var silent = leastRecentFirst.values().stream().takeWhile(it -> it.isSilent(nowNanos));
+    for (Sender sender : silent.toList()) {
+      fading.addAll(sender.rooms.keySet());
+      if (nowNanos < sender.lapseNanos()) continue;
+      leastRecentFirst.remove(sender.id);
+      empty(sender, nowNanos);
+    }
+    for (var all = fading.iterator(); all.hasNext(); ) {
+      OpenRoom room = all.next();
+      if (nowNanos < room.roster.holdsUntilNanos()) continue;
+      all.remove();
+      noteChange(room);
+    }
+    while (!oldestRosterFirst.isEmpty()
+        && nowNanos - oldestRosterFirst.getFirst().writtenNanos
+            >= renewalNanos.orElse(Long.MAX_VALUE)) {
+      OpenRoom room = oldestRosterFirst.removeFirst();
+      room.storedDigest = 0;
+      noteChange(room);
+    }
   }
 
   private long nextWriteNanos() {
@@ -140,32 +188,57 @@ final class LaneRooms {
   }
 
   /** Only a part that has grown is refused, so those who are in a room can always stay, or go. */
-  private boolean tryTake(long id, Sender sender, Part part, long nowNanos) {
+  private boolean tryTake(Sender sender, Part part, long nowNanos) {
     OpenRoom room = rooms.get(part.roster());
     // A part would pay in its place.
-    if (room != null) setOwnBytes(room, 0);
+    if (room != null) setOwnBytes(room, room.roster.unpaidBytes());
     boolean hasShare = memory.admits(part.roster().project());
-    boolean isTaken = hasShare || part.count() <= (room == null ? 0 : room.roster.countFrom(id));
+    // An election makes nobody a newcomer, while there is any memory at all.
+    boolean mayGrow = hasShare || (part.count() > 0 && !part.hasNewcomers() && !isFull());
+    boolean isTaken = mayGrow || part.count() <= (room == null ? 0 : room.roster.countFrom(sender));
     if (room == null) {
       // Its empty roster can go unwritten, since a newcomer is sent none until one lists it.
-      if (!hasShare) return isTaken;
-      rooms.put(part.roster(), room = new OpenRoom(part.roster(), nowNanos));
+      if (!mayGrow) return isTaken;
+      room = open(part.roster(), nowNanos);
     }
-    if (isTaken) replace(id, sender, room, part, nowNanos);
-    if (room.roster.isEmpty()) setOwnBytes(room, bytesOf(room.topic));
+    if (isTaken) {
+      replace(sender, room, part, nowNanos);
+      for (var leave : part.leaves()) room.roster.leave(sender, leave, hasShare, nowNanos);
+      if (!part.leaves().isEmpty()) sender.unstoredLeaves.put(room, room.lastMade + 1);
+    }
+    charge(room);
     return isTaken;
   }
 
-  private void replace(long id, Sender sender, OpenRoom room, Part part, long nowNanos) {
+  private boolean isFull() {
+    return memory.used() >= memory.capacity();
+  }
+
+  private OpenRoom open(Topic topic, long nowNanos) {
+    var room = new OpenRoom(topic, nowNanos);
+    rooms.put(topic, room);
+    return room;
+  }
+
+  private void replace(Sender sender, OpenRoom room, Part part, long nowNanos) {
     long bytes = bytesOf(part);
     long before = sender.rooms.getOrDefault(room, 0L);
     if (bytes == 0) sender.rooms.remove(room);
     else sender.rooms.put(room, bytes);
     recount(room, before, bytes);
-    room.roster.replace(id, part.count(), part.members(), nowNanos);
+    room.roster.replace(sender, part.count(), part.members(), nowNanos);
     if (part.lacksRoster()) room.storedDigest = 0;
+    noteChange(room);
+  }
+
+  private void noteChange(OpenRoom room) {
     room.hasChanged = true;
     review(room);
+  }
+
+  private void charge(OpenRoom room) {
+    setOwnBytes(
+        room, room.roster.unpaidBytes() + (room.roster.hasParts() ? 0 : bytesOf(room.topic)));
   }
 
   private void setOwnBytes(OpenRoom room, long bytes) {
@@ -185,14 +258,14 @@ final class LaneRooms {
   private static long bytesOf(Part part) {
     long bytes = part.count() == 0 ? 0 : bytesOf(part.roster());
     for (var member : part.members()) {
-      bytes += MEMBER_BYTES + 2L * (member.name().length() + member.rest().length());
+      bytes += Roster.bytesOf(member.name().length() + member.rest().length());
     }
     return bytes;
   }
 
-  private void empty(long id, Sender sender, long nowNanos) {
+  private void empty(Sender sender, long nowNanos) {
     for (OpenRoom room : List.copyOf(sender.rooms.keySet())) {
-      tryTake(id, sender, new Part(room.topic, 0, List.of(), false), nowNanos);
+      tryTake(sender, new Part(room.topic, 0, List.of(), false), nowNanos);
     }
   }
 
@@ -201,7 +274,11 @@ final class LaneRooms {
     room.isInLine = room.hasChanged;
     if (room.hasChanged) {
       resting.add(room);
-    } else if (room.roster.isEmpty()) {
+    } else if (room.roster.isFading()) {
+      fading.add(room);
+    } else if (!room.roster.hasParts()) {
+      fading.remove(room);
+      oldestRosterFirst.remove(room);
       rooms.remove(room.topic);
       setOwnBytes(room, 0);
     }
@@ -218,16 +295,23 @@ final class LaneRooms {
     long bytes = 0;
     while (!due.isEmpty() && bytes < roundBytes && drafts.size() < Draft.MAX_PER_REQUEST) {
       OpenRoom room = due.takeNext().item();
-      var draft = new Draft(room.topic, room.roster.toJson(), null, OptionalLong.empty());
+      StoredRoster roster = room.roster.take(0, 0, nowNanos);
+      byte[] shown = roster.forClients().toJson();
+      byte[] data = renewalNanos.isPresent() ? roster.toJson() : shown;
+      var draft = new Draft(room.topic, data, null, OptionalLong.empty());
       bytes += draft.sizeBytes();
+      room.lastMade++;
       room.hasChanged = false;
       long digest = Sha256.of(draft.data()).getLong();
       if (digest == room.storedDigest) {
+        room.lastStored = room.lastMade;
         leaveLine(room);
         continue;
       }
       room.storedDigest = digest;
-      long sentBytes = draft.data().length * room.roster.roughCount();
+      room.writtenNanos = nowNanos;
+      oldestRosterFirst.addLast(room);
+      long sentBytes = shown.length * roster.count();
       long waitNanos = sentBytes * (SECOND_NANOS / ROOM_BYTES_PER_SECOND);
       room.dueNanos = nowNanos + Math.clamp(waitNanos, LEAST_WAIT_NANOS, MOST_WAIT_NANOS);
       written.add(room);
@@ -248,6 +332,8 @@ final class LaneRooms {
       if (outcomes.isEmpty() || !(outcomes.get(i) instanceof Outcome.Stored)) {
         room.storedDigest = 0;
         room.hasChanged = true;
+      } else {
+        room.lastStored = room.lastMade;
       }
       leaveLine(room);
     }
@@ -255,6 +341,7 @@ final class LaneRooms {
 
   private void leaveLine(OpenRoom room) {
     room.isInLine = false;
+    charge(room);
     review(room);
   }
 }

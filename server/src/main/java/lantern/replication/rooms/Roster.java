@@ -1,110 +1,188 @@
 package lantern.replication.rooms;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.joining;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.base.presence.MemberNote.LEAVE_MATTERS_NANOS;
+import static lantern.base.presence.MemberNote.MAX_LISTED;
+import static lantern.base.presence.MemberNote.STAY_NANOS;
+import static lantern.replication.rooms.TabEntry.SLACK_NANOS;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import lantern.base.presence.MemberNote;
 import lantern.base.presence.MemberNote.Member;
+import lantern.base.presence.StoredRoster;
+import lantern.base.presence.StoredRoster.Handover;
+import lantern.base.presence.StoredRoster.Listed;
+import lantern.replication.rooms.TabEntry.Listing;
 
-/** One room's members, from all senders. A tab that has reconnected may be in two parts at once. */
+/** One room's members, with one entry for each tab. */
 final class Roster {
-  /** Even if every tab were there twice, more than this would be too many to list. */
-  private static final int MAX_COMPARED = 2 * MemberNote.MAX_LISTED;
+  /** What an entry takes of the heap, beyond its text. */
+  private static final int ENTRY_BYTES = 240;
 
-  private static final class Copy {
-    final long joinedNanos;
-    Member member;
+  /** Rosters may be wrong for 20 s after an election, so an earlier expiry is not worth a write. */
+  private static final long LEAST_STORED_NANOS = SECONDS.toNanos(15);
 
-    /** Its tab has since joined on another connection, so it must not outlast that one. */
-    boolean isReplaced;
+  private static final int MAX_STORED_ENDED = 4 * MAX_LISTED;
 
-    Copy(Member member, long nowNanos) {
-      this.member = member;
-      this.joinedNanos = nowNanos - MILLISECONDS.toNanos(member.ageMillis());
-    }
-
-    Copy orRather(Copy other) {
-      boolean isLater = joinedNanos - other.joinedNanos > 0;
-      (isLater ? other : this).isReplaced = true;
-      if (member.isLost() != other.member.isLost()) return member.isLost() ? other : this;
-      return isLater ? this : other;
-    }
-  }
-
-  private record Held(int count, List<Copy> copies) {
+  private record Held(int count, List<Member> members) {
     static final Held NONE = new Held(0, List.of());
   }
 
-  private final Map<Long, Held> bySender = new LinkedHashMap<>(2);
-  private long count;
+  /** By name, so that a tab's return changes nothing. */
+  private final Map<String, TabEntry> tabs = new TreeMap<>();
 
-  boolean isEmpty() {
-    return count == 0;
+  private final Map<Long, Held> bySender = new HashMap<>(2);
+
+  /** Those of senders that have too many to name. */
+  private long unnamed;
+
+  private long unpaidBytes;
+  private boolean isFading;
+  private long holdsUntilNanos;
+
+  // From the last leader's roster.
+  private Set<Long> endedBefore = Set.of();
+  private long endedBeforeExpiryNanos;
+  private long inheritedCount;
+
+  /** So many of a large room's inherited count have had no sender speak for them. */
+  private long unheard;
+
+  private long unheardExpiryNanos;
+
+  static long bytesOf(int chars) {
+    return chars == 0 ? 0 : ENTRY_BYTES + 2L * chars;
   }
 
-  /** It may count a tab twice. */
+  boolean hasParts() {
+    return !bySender.isEmpty();
+  }
+
+  /** As of {@link #take}: time alone will change it. */
+  boolean isFading() {
+    return isFading;
+  }
+
+  /** As of {@link #take}: time alone changes nothing before then. */
+  long holdsUntilNanos() {
+    return holdsUntilNanos;
+  }
+
+  /** It may count tabs that have gone. */
   long roughCount() {
-    return count;
+    return tabs.size() + unnamed;
   }
 
-  int countFrom(long sender) {
-    return bySender.getOrDefault(sender, Held.NONE).count;
+  int countFrom(NoteSender sender) {
+    return bySender.getOrDefault(sender.id, Held.NONE).count;
   }
 
-  void replace(long sender, int newCount, List<Member> members, long nowNanos) {
-    Held before = bySender.getOrDefault(sender, Held.NONE);
-    var copies = new ArrayList<Copy>(members.size());
-    for (Member member : members) copies.add(updated(before.copies, member, nowNanos));
-    count += newCount - before.count;
-    if (newCount == 0) bySender.remove(sender);
-    else bySender.put(sender, new Held(newCount, copies));
-    // A tab may return and leave between two rosters, and its old copy must go even so.
-    if (count > 1 && !before.copies.containsAll(copies) && isComparable()) listed();
+  /** The heap that it holds and no part pays for. */
+  long unpaidBytes() {
+    return unpaidBytes + 32L * endedBefore.size();
   }
 
-  /** Sorted by name, so that a tab's return changes nothing. */
-  byte[] toJson() {
-    Collection<Copy> listed = isComparable() ? listed() : null;
-    long shown = listed == null ? count : listed.size();
-    if (listed == null || shown > MemberNote.MAX_LISTED) {
-      return ("{\"count\":" + shown + "}").getBytes(UTF_8);
+  void replace(NoteSender sender, int count, List<Member> members, long nowNanos) {
+    Held before = bySender.getOrDefault(sender.id, Held.NONE);
+    for (Member it : members) change(it.name(), tab -> tab.claim(sender, it, nowNanos));
+    for (Member it : before.members) change(it.name(), tab -> tab.withdraw(sender));
+    unnamed += (count - members.size()) - (before.count - before.members.size());
+    if (count == 0) bySender.remove(sender.id);
+    else bySender.put(sender.id, new Held(count, members));
+  }
+
+  /**
+   * @param mayGrow false if there is no room to remember a tab that has no entry
+   */
+  void leave(NoteSender sender, MemberNote.Leave leave, boolean mayGrow, long nowNanos) {
+    if (mayGrow || tabs.containsKey(leave.name())) {
+      change(leave.name(), tab -> tab.leave(sender, leave, nowNanos));
     }
-    return listed.stream()
-        .map(copy -> copy.member.name() + copy.member.rest())
-        .collect(joining(",", "{\"count\":" + shown + ",\"members\":[", "]}"))
-        .getBytes(UTF_8);
   }
 
-  private boolean isComparable() {
-    if (count > MAX_COMPARED) return false;
-    for (Held held : bySender.values()) if (held.copies.size() < held.count) return false;
-    return true;
-  }
-
-  private Collection<Copy> listed() {
-    var byName = new TreeMap<String, Copy>();
-    for (Held held : bySender.values()) {
-      for (Copy copy : held.copies) {
-        if (copy.isReplaced && copy.member.isLost()) continue;
-        byName.merge(copy.member.name(), copy, Copy::orRather);
+  /** Starts from the roster of a leader that last worked at that time. */
+  void inherit(StoredRoster stored, long workedNanos) {
+    Handover handover = requireNonNull(stored.handover());
+    var expiries = handover.lastsSeconds().stream().map(it -> workedNanos + SECONDS.toNanos(it));
+    var expiry = expiries.iterator();
+    endedBefore = Set.copyOf(handover.ended());
+    endedBeforeExpiryNanos = workedNanos + LEAVE_MATTERS_NANOS;
+    if (stored.members() instanceof List<Listed> members) {
+      for (Listed it : members) {
+        change(it.name(), tab -> tab.inherit(new Listing(it.rest(), expiry.next())));
       }
+    } else {
+      inheritedCount = stored.count();
+      unheardExpiryNanos = expiry.next();
     }
-    return byName.values();
   }
 
-  private static Copy updated(List<Copy> known, Member member, long nowNanos) {
-    for (Copy copy : known) {
-      if (copy.member.serial() != member.serial()) continue;
-      copy.member = member;
-      return copy;
+  /** Forgets what has expired, and returns what is to be stored. */
+  StoredRoster take(long term, long zeroMillis, long nowNanos) {
+    if (nowNanos >= endedBeforeExpiryNanos) endedBefore = Set.of();
+    var members = new ArrayList<Listed>();
+    var lasts = new ArrayList<Long>();
+    var ended = new LinkedHashSet<Long>();
+    isFading = !endedBefore.isEmpty();
+    holdsUntilNanos = isFading ? endedBeforeExpiryNanos : Long.MAX_VALUE;
+    for (var all = tabs.entrySet().iterator(); all.hasNext(); ) {
+      var next = all.next();
+      TabEntry tab = next.getValue();
+      account(next.getKey(), tab, it -> it.age(nowNanos));
+      if (tab.listing(endedBefore, ended, nowNanos) instanceof Listing listing) {
+        members.add(new Listed(next.getKey(), listing.rest()));
+        lasts.add(storedSeconds(listing.expiryNanos() - nowNanos));
+      }
+      isFading |= tab.isFading();
+      holdsUntilNanos = Math.min(holdsUntilNanos, tab.holdsUntilNanos(nowNanos));
+      if (tab.isEmpty()) all.remove();
     }
-    return new Copy(member, nowNanos);
+    countUnheard(nowNanos);
+
+    endedBefore.stream().sorted().forEach(ended::add);
+    var endedToStore = ended.stream().limit(MAX_STORED_ENDED).sorted().toList();
+    long count = members.size() + unnamed + unheard;
+    if (count == members.size() && count <= MAX_LISTED) {
+      return new StoredRoster(count, members, new Handover(term, zeroMillis, lasts, endedToStore));
+    }
+    long seconds = storedSeconds(unheard > 0 ? unheardExpiryNanos - nowNanos : STAY_NANOS);
+    return new StoredRoster(
+        count, null, new Handover(term, zeroMillis, List.of(seconds), endedToStore));
+  }
+
+  private void change(String name, Consumer<TabEntry> step) {
+    TabEntry tab = tabs.computeIfAbsent(name, _ -> new TabEntry());
+    account(name, tab, step);
+    if (tab.isEmpty()) tabs.remove(name);
+  }
+
+  private void account(String name, TabEntry tab, Consumer<TabEntry> step) {
+    unpaidBytes -= bytesOf(tab.unpaidChars(name));
+    step.accept(tab);
+    unpaidBytes += bytesOf(tab.unpaidChars(name));
+  }
+
+  private void countUnheard(long nowNanos) {
+    if (inheritedCount > 0) unheard = Math.max(0, inheritedCount - roughCount());
+    inheritedCount = 0;
+    if (nowNanos >= unheardExpiryNanos) unheard = 0;
+    if (unheard == 0) return;
+    isFading = true;
+    holdsUntilNanos = Math.min(holdsUntilNanos, TabEntry.nextStep(unheardExpiryNanos, nowNanos));
+  }
+
+  /** In steps, so that a member who fades away costs three writes, and a quick return none. */
+  private static long storedSeconds(long leftNanos) {
+    long steps = Math.ceilDiv(Math.clamp(leftNanos, LEAST_STORED_NANOS, STAY_NANOS), SLACK_NANOS);
+    return NANOSECONDS.toSeconds(steps * SLACK_NANOS);
   }
 }

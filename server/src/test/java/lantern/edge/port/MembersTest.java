@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 /** What a port owes to the members of rooms, and to users whose tokens have limits. */
 @Timeout(60)
 class MembersTest {
+  private static final int TEXT = 1;
   private static final int PING = 9;
   private static final String SUBSCRIBE =
       "{'type':'subscribe','topic':'lisbon/board','cursor':'0'}";
@@ -48,7 +49,6 @@ class MembersTest {
   }
 
   @Test
-  @KnownBug("draining-replica-drops-presence")
   void aLeaveInTheSecondHalfOfADrainReachesTheLeader() throws Exception {
     // So many take all of the drain to close.
     var members = new ArrayList<Caller>();
@@ -65,7 +65,6 @@ class MembersTest {
   }
 
   @Test
-  @KnownBug("slow-reader-is-never-pinged")
   void aMemberWhoIsCatchingUpIsAskedForASignOfLife() throws Exception {
     var event = new byte[100_000];
     for (int i = 0; i < 20; i++) port.topics.publish(BOARD, event);
@@ -79,7 +78,6 @@ class MembersTest {
   }
 
   @Test
-  @KnownBug("usage-counts-unsent-rosters")
   void usageCountsTheRostersThatWereSent() throws Exception {
     Caller member = join(0);
     Port.await(() -> listed() == 1);
@@ -93,8 +91,50 @@ class MembersTest {
   }
 
   @Test
-  @KnownBug("dead-socket-keeps-users-topics")
   void aUsersSocketThatAnswersNothingGivesWayToOneThatIsAlive() throws Exception {
+    String token = tokenForOneTopic();
+    port.connect().upgradeAt("/v1/ws?heartbeat=2", token).say(SUBSCRIBE).expectFrame("subscribed");
+
+    Caller alive = port.webSocket(token);
+    for (int second = 0; ; second++) {
+      String answer = alive.say(SUBSCRIBE).event();
+      if (answer.contains("'subscribed'")) return;
+      assertTrue(second < 15, answer);
+      Thread.sleep(1000);
+    }
+  }
+
+  @Test
+  void oneThatAnswersKeepsItsTopics() throws Exception {
+    String token = tokenForOneTopic();
+    Caller first = port.webSocket(token).say(SUBSCRIBE);
+    first.expectFrame("subscribed");
+    Caller second = port.webSocket(token);
+    // Each ping comes only once the answer to the last has been judged.
+    for (int pings = 0; pings < 2; pings++) {
+      assertTrue(second.say(SUBSCRIBE).event().contains("'limit':'token'"));
+      for (int opcode; (opcode = first.message().opcode()) != PING; ) assertEquals(TEXT, opcode);
+      first.say("{'type':'unsubscribe','topic':''}");
+      if (pings == 0) Thread.sleep(5000);
+    }
+  }
+
+  @Test
+  @KnownBug("dead-stream-behind-a-proxy")
+  void aStreamThatOnlyAProxyTakesGivesWayToo() throws Exception {
+    String token = tokenForOneTopic();
+    // Like a proxy whose client has vanished, it acknowledges bytes and passes nothing on.
+    Caller stream = port.connect().request("GET /v1/events?topic=lisbon/board", token);
+    for (String line = ""; !line.contains("subscribed"); ) line = stream.line();
+
+    Caller alive = port.webSocket(token);
+    for (int second = 0; !alive.say(SUBSCRIBE).event().contains("'subscribed'"); second++) {
+      assertTrue(second < 10, "it is still refused");
+      Thread.sleep(1000);
+    }
+  }
+
+  private String tokenForOneTopic() {
     var all = Grant.EVERYTHING;
     var oneTopic = new TokenLimits("ana", TokenLimits.UNLIMITED, TokenLimits.UNLIMITED, 1);
     port.grants.put(
@@ -110,16 +150,7 @@ class MembersTest {
             Long.MAX_VALUE,
             all.id(),
             oneTopic));
-    String token = "Authorization: Bearer ana";
-    port.connect().upgradeAt("/v1/ws?heartbeat=2", token).say(SUBSCRIBE).expectFrame("subscribed");
-
-    Caller alive = port.webSocket(token);
-    for (int second = 0; ; second++) {
-      String answer = alive.say(SUBSCRIBE).event();
-      if (answer.contains("'subscribed'")) return;
-      assertTrue(second < 15, answer);
-      Thread.sleep(1000);
-    }
+    return "Authorization: Bearer ana";
   }
 
   private Caller join(int tab) throws IOException {

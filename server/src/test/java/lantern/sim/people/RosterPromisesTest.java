@@ -29,7 +29,6 @@ class RosterPromisesTest {
   private Topic room;
 
   @Test
-  @KnownBug("left-tab-returns-as-ghost")
   void aTabThatLeavesIsUnlistedThoughItsFormerProcessHasJustDied() {
     open(new World(Settings.of(1), 1));
     var replica = world.machines.getFirst();
@@ -47,7 +46,6 @@ class RosterPromisesTest {
   }
 
   @Test
-  @KnownBug("small-room-shows-wrong-count")
   void tabsThatReturnTwiceChangeNothing() {
     open(new World(Settings.of(3), 1));
     Guest staying = join(world.machines.getFirst());
@@ -61,7 +59,6 @@ class RosterPromisesTest {
   }
 
   @Test
-  @KnownBug("roster-lacks-its-own-member")
   void everyRosterIncludesItsMemberWhenALongCutHeals() {
     open(new World(Settings.of(1, 1), 1));
     Guest ana = join(world.in(1).getFirst());
@@ -90,7 +87,6 @@ class RosterPromisesTest {
   }
 
   @Test
-  @KnownBug("full-project-freezes-other-rosters")
   void aLeaveShowsWhileNewcomersKeepTryingARoomOfAFullProject() {
     var small = new World(Settings.of(1).withLanes(1), 1);
     small.heapBytes = 64 << 20;

@@ -1,6 +1,8 @@
 package lantern.edge.port.limits;
 
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -25,6 +27,7 @@ public final class ClientAdmission {
     CONNECTIONS("the replica has all the connections it can take; retry later, or use another"),
     HANDSHAKES("too many clients are connecting at once; retry later"),
     EVICTED("the socket was needed for a client with a token"),
+    SILENT("it gave no sign of life, and its user needed its topics"),
     MEMORY("too many bytes are in flight; retry shortly");
 
     public final String advice;
@@ -44,6 +47,9 @@ public final class ClientAdmission {
   public final Allowance connections;
 
   public final Allowance subscriptions;
+
+  /** The users that their tokens' limit on topics has just refused, and when. */
+  public final Map<String, Long> atTokensLimit = new ConcurrentHashMap<>();
 
   /** The heap that WebSockets' large tokens take. */
   public final Allowance grantBytes;
@@ -70,6 +76,7 @@ public final class ClientAdmission {
 
   private final BooleanSupplier ready;
   private volatile boolean stopping;
+  private volatile boolean isDrained;
   private volatile boolean takesPublishes = true;
 
   public ClientAdmission(PortLimits limits, BooleanSupplier ready, Meters meters) {
@@ -108,6 +115,14 @@ public final class ClientAdmission {
 
   public boolean takesPublishes() {
     return takesPublishes;
+  }
+
+  public void noteDrained() {
+    isDrained = true;
+  }
+
+  public boolean isDrained() {
+    return isDrained;
   }
 
   public boolean isStopping() {

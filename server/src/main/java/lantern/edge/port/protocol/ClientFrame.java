@@ -15,7 +15,10 @@ public sealed interface ClientFrame {
 
   record Join(String topic, String id, byte[] state) implements ClientFrame {}
 
-  record Leave(String topic) implements ClientFrame {}
+  /**
+   * @param id of the tab, or empty
+   */
+  record Leave(String topic, String id) implements ClientFrame {}
 
   /**
    * @param seals the client's list, which may be empty. Null if it does not ask for seals.
@@ -61,7 +64,7 @@ public sealed interface ClientFrame {
       case "unsubscribe" -> new Unsubscribe(required(topic, "topic"));
       case "join" ->
           new Join(required(topic, "topic"), id, state == null ? "null".getBytes(UTF_8) : state);
-      case "leave" -> new Leave(required(topic, "topic"));
+      case "leave" -> new Leave(required(topic, "topic"), id);
       case "heartbeat" -> new Heartbeat(Query.heartbeatSeconds(seconds), seals);
       default ->
           throw Refusal.badRequest(

@@ -26,17 +26,36 @@ public final class PresenceJson {
         throw new Refusal(
             ErrorCode.FORBIDDEN, "the token's presence patterns do not cover this topic");
       }
-      String id = quoted(join.id());
-      if (join.id().isEmpty() || id.getBytes(UTF_8).length - 2 > Attendee.MAX_ID_BYTES) {
+      if (!isId(join.id())) {
         throw Refusal.badRequest("a join needs an id for its tab: a string of 1 to 64 bytes");
       }
       if (join.state().length > Attendee.MAX_STATE_BYTES) {
         throw new Refusal(ErrorCode.TOO_LARGE, "a state is at most 256 bytes of JSON");
       }
-      to.attendee.join(topic, id, new String(join.state(), UTF_8));
+      to.attendee.join(topic, quoted(join.id()), new String(join.state(), UTF_8));
     } catch (Refusal refusal) {
       to.refuseJoin(refusal.asFrame(join.topic()));
     }
+  }
+
+  /** It gets no answer. Its id counts only where a join with it would. */
+  public static void leave(ClientFrame.Leave leave, TopicNames names, Grant grant, Attendee who) {
+    if (!(Topic.parse(leave.topic()).orElse(null) instanceof Topic topic)) return;
+    if (isId(leave.id()) && grant.mayJoin(topic) && isServed(topic, names))
+      who.leave(topic, quoted(leave.id()));
+    else who.leave(topic);
+  }
+
+  private static boolean isServed(Topic topic, TopicNames names) {
+    try {
+      return names.resolve(topic.name()).equals(topic);
+    } catch (Refusal refusal) {
+      return false;
+    }
+  }
+
+  private static boolean isId(String id) {
+    return !id.isEmpty() && quoted(id).getBytes(UTF_8).length - 2 <= Attendee.MAX_ID_BYTES;
   }
 
   public static FrameJson roster(Topic topic, byte[] json) {

@@ -1,5 +1,7 @@
 package lantern.edge.port.wire;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
@@ -92,6 +94,14 @@ public enum Transport {
     if (!(channel instanceof EpollSocketChannel epoll && epoll.isOpen())) return false;
     var info = epoll.tcpInfo();
     return info.caState() != TCP_CA_OPEN && info.lastAckRecv() < GONE_AFTER_MILLIS;
+  }
+
+  /** Whether bytes await a peer that has been silent for so long, where the system tells. */
+  public static boolean hasAcknowledgedNothingFor(long nanos, Channel channel) {
+    if (!(channel instanceof EpollSocketChannel epoll && epoll.isOpen())) return false;
+    var info = epoll.tcpInfo();
+    boolean isAwaited = info.unacked() > 0 || info.probes() > 1;
+    return isAwaited && MILLISECONDS.toNanos(info.lastAckRecv()) >= nanos;
   }
 
   public static void limitUnsentBytes(Channel channel) {

@@ -1,0 +1,164 @@
+package lantern.replication.rooms;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.base.presence.MemberNote.LEAVE_MATTERS_NANOS;
+import static lantern.base.presence.MemberNote.STAY_NANOS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import lantern.base.presence.MemberNote;
+import lantern.base.presence.MemberNote.Member;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tab in one room. Each of its connections is a version of it, with an expiry, and so is a
+ * leave. The latest decides what the roster says.
+ */
+final class TabEntry {
+  /** Two living senders' expiries differ by less, and a stored expiry is late by no more. */
+  static final long SLACK_NANOS = SECONDS.toNanos(5);
+
+  /**
+   * Orders a tab's connections. Between two senders it is off by the time that their notes took.
+   */
+  record Version(long sender, long serial, long joinedNanos) {
+    boolean isAfter(Version other) {
+      return sender == other.sender ? serial > other.serial : joinedNanos > other.joinedNanos;
+    }
+
+    /** The same under every leader. Senders' ids are random, so two sums do not meet. */
+    long connection() {
+      return sender + serial;
+    }
+  }
+
+  /** What a roster says of the tab, and until when, if no more is heard. */
+  record Listing(String rest, long expiryNanos) {}
+
+  /** A sender's word that it has the tab. */
+  private record Claim(NoteSender sender, Version version, Member member, long takenNanos) {
+    long expiryNanos() {
+      long lastsNanos = MILLISECONDS.toNanos(member.lastsMillis());
+      return member.isLost() ? takenNanos + lastsNanos : sender.lapseNanos();
+    }
+
+    /** A connection that outlives a later one is the one in use. */
+    Claim orRather(Claim other) {
+      long longerNanos = expiryNanos() - other.expiryNanos();
+      if (Math.abs(longerNanos) > SLACK_NANOS) return longerNanos > 0 ? this : other;
+      return version.isAfter(other.version) ? this : other;
+    }
+  }
+
+  private record Departure(Version version, long atNanos) {
+    boolean ends(Claim claim) {
+      return !claim.version.isAfter(version)
+          || (claim.member.isLost() && claim.expiryNanos() - STAY_NANOS <= atNanos);
+    }
+  }
+
+  private final List<Claim> claims = new ArrayList<>(1);
+  private @Nullable Departure departure;
+
+  /** From the last leader's roster, until a sender speaks for it. */
+  private @Nullable Listing inherited;
+
+  void claim(NoteSender sender, Member member, long nowNanos) {
+    long joinedNanos = nowNanos - MILLISECONDS.toNanos(member.ageMillis());
+    for (Claim known : claims) {
+      // The note that came fastest tells the time best.
+      if (known.sender.id == sender.id && known.member.serial() == member.serial()) {
+        joinedNanos = Math.min(joinedNanos, known.version.joinedNanos);
+      }
+    }
+    var version = new Version(sender.id, member.serial(), joinedNanos);
+    claims.add(new Claim(sender, version, member, nowNanos));
+    dropInheritedIfOvertaken();
+  }
+
+  /** Takes back that sender's oldest claim. */
+  void withdraw(NoteSender sender) {
+    int oldest = 0;
+    while (claims.get(oldest).sender.id != sender.id) oldest++;
+    claims.remove(oldest);
+  }
+
+  void leave(NoteSender sender, MemberNote.Leave leave, long nowNanos) {
+    long joinedNanos = nowNanos - MILLISECONDS.toNanos(leave.ageMillis());
+    var version = new Version(sender.id, leave.serial(), joinedNanos);
+    if (departure != null && !version.isAfter(departure.version)) return;
+    departure = new Departure(version, nowNanos - MILLISECONDS.toNanos(leave.goneMillis()));
+    dropInheritedIfOvertaken();
+  }
+
+  void inherit(Listing listing) {
+    inherited = listing;
+    dropInheritedIfOvertaken();
+  }
+
+  private void dropInheritedIfOvertaken() {
+    if (inherited instanceof Listing(_, long expiryNanos)
+        && (departure != null
+            || claims.stream().anyMatch(it -> it.expiryNanos() >= expiryNanos - SLACK_NANOS))) {
+      inherited = null;
+    }
+  }
+
+  /** Forgets what has expired. */
+  void age(long nowNanos) {
+    if (inherited != null && nowNanos >= inherited.expiryNanos) inherited = null;
+    if (departure != null && nowNanos - departure.atNanos >= LEAVE_MATTERS_NANOS) departure = null;
+  }
+
+  /**
+   * Null if it is not to be listed.
+   *
+   * @param endedBefore the connections that an earlier leader saw ended
+   * @param ended gets those of its connections that a leave has ended
+   */
+  @Nullable Listing listing(Set<Long> endedBefore, Set<Long> ended, long nowNanos) {
+    Claim best = null;
+    for (Claim claim : claims) {
+      if (nowNanos >= claim.expiryNanos()) continue;
+      long connection = claim.version.connection();
+      if (endedBefore.contains(connection) || (departure != null && departure.ends(claim))) {
+        ended.add(connection);
+      } else {
+        best = best == null ? claim : best.orRather(claim);
+      }
+    }
+    if (inherited != null || best == null) return inherited;
+    return new Listing(best.member.rest(), best.expiryNanos());
+  }
+
+  /** Time alone will change it, even if its senders go on being heard. */
+  boolean isFading() {
+    for (Claim claim : claims) if (claim.member.isLost()) return true;
+    return departure != null || inherited != null;
+  }
+
+  /** Until then, time alone changes neither its listing nor its stored expiry. */
+  long holdsUntilNanos(long nowNanos) {
+    long until = departure == null ? Long.MAX_VALUE : departure.atNanos + LEAVE_MATTERS_NANOS;
+    if (inherited != null) until = Math.min(until, nextStep(inherited.expiryNanos, nowNanos));
+    for (Claim claim : claims) until = Math.min(until, nextStep(claim.expiryNanos(), nowNanos));
+    return until;
+  }
+
+  /** When the time that is left next comes to a whole number of steps. */
+  static long nextStep(long expiryNanos, long nowNanos) {
+    return nowNanos + Math.floorMod(expiryNanos - nowNanos - 1, SLACK_NANOS) + 1;
+  }
+
+  boolean isEmpty() {
+    return claims.isEmpty() && departure == null && inherited == null;
+  }
+
+  /** The text that it holds and no sender pays for. */
+  int unpaidChars(String name) {
+    if (inherited != null) return name.length() + inherited.rest.length();
+    return departure == null ? 0 : name.length();
+  }
+}

@@ -1,0 +1,211 @@
+package lantern.sim.people;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import lantern.KnownBug;
+import lantern.base.topic.Topic;
+import lantern.edge.presence.Attendee;
+import lantern.sim.Gathering;
+import lantern.sim.Guest;
+import lantern.sim.Host;
+import lantern.sim.Machine;
+import lantern.sim.Settings;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A tab's leave and its expiry hold across its connections, and across the room's leaders. */
+class TabVersionsTest {
+  @AutoClose private World world;
+  private Gathering gathering;
+  private Topic room;
+
+  /** On a gateway that nothing happens to. */
+  private Guest ana;
+
+  @Test
+  void aLeaveNeedsNoJoinOnTheNewConnection() {
+    open(Settings.of(3));
+    Guest bob = join(leader());
+    bob.leaveThrough(follower());
+    gathering.requireRightWithin(ofSeconds(2));
+  }
+
+  @Test
+  @KnownBug("dead-leaders-members-go-early")
+  void aLeaveOutlastsTheLeaderThatStoredIt() {
+    open(Settings.of(3));
+    Guest bob = join(follower());
+    bob.leaveThrough(leader());
+    world.runFor(ofSeconds(3));
+    leader().kill();
+    anaCounts(1, ofSeconds(30));
+  }
+
+  @Test
+  void aLeaveOutlastsALeaderThatHadYetToStoreIt() {
+    open(Settings.of(5));
+    Guest bob = join(world.gateways.getFirst());
+    leader().kill();
+    world.runFor(ofSeconds(3));
+    bob.leave();
+    world.runFor(ofSeconds(1));
+    leader().kill();
+    gathering.requireRightWithin(ofSeconds(20));
+  }
+
+  @Test
+  void aConnectionThatIsInUseOutlastsALeaveOfItsTab() {
+    open(Settings.of(3));
+    Guest bob = join(leader());
+    bob.leaveOnASecondConnection(follower());
+    world.runFor(ofMillis(600));
+    assertEquals(1, ana.count);
+    gathering.requireRightWithin(ofSeconds(4));
+  }
+
+  @Test
+  @KnownBug("dead-leaders-members-go-early")
+  void anElectionDoesNotLengthenAStay() {
+    open(Settings.of(3));
+    var gateway = world.addGateway(room.home());
+    join(gateway).vanish(true);
+    gateway.kill(true);
+    anaCounts(2, ofSeconds(20));
+    leader().kill();
+    anaCounts(2, ofSeconds(9));
+    gathering.requireRightWithin(ofSeconds(11));
+  }
+
+  @Test
+  @KnownBug("dead-leaders-members-go-early")
+  void theMembersOfAnOnlyReplicaStayThroughItsRestart() {
+    open(Settings.of(1));
+    var only = killLeaderWithAMember();
+    anaCounts(2, ofSeconds(3));
+    only.start();
+    anaCounts(2, ofSeconds(25));
+    gathering.requireRightWithin(ofSeconds(10));
+  }
+
+  @Test
+  void theirTimeRunsWhileItIsDown() {
+    open(Settings.of(1));
+    var only = killLeaderWithAMember();
+    world.runFor(ofSeconds(60));
+    only.start();
+    gathering.requireRightWithin(ofSeconds(20));
+  }
+
+  @Test
+  @KnownBug("dead-leaders-members-go-early")
+  void soTheyDoInARoomThatHasBeenQuietForLongerThanRetention() {
+    requireAStayWithRetention(ofSeconds(20));
+  }
+
+  @Test
+  @KnownBug("short-retention-drops-members-early")
+  void soTheyDoHoweverShortTheRetention() {
+    requireAStayWithRetention(ofSeconds(4));
+  }
+
+  @Test
+  @KnownBug("dead-leaders-members-go-early")
+  void aLargeRoomGoesOnCountingThoseOfALeaderThatDies() {
+    open(Settings.of(3));
+    for (int i = 0; i < 60; i++) gathering.join(room, List.of(follower()));
+    killLeaderWithAMember();
+    anaCounts(62, ofSeconds(28));
+    gathering.requireRightWithin(ofSeconds(10));
+  }
+
+  @Test
+  void nobodyIsInheritedFromALeaderThatDiedLongAgo() {
+    open(Settings.of(5));
+    room = world.topics.stream().filter(it -> !it.equals(room)).findFirst().orElseThrow();
+    killLeaderWithAMember();
+    world.runFor(ofSeconds(40));
+    leader().kill();
+    Guest newcomer = join(world.gateways.getFirst());
+    assertEquals(Set.of(newcomer.user), newcomer.everSeen);
+  }
+
+  @Test
+  void anElectionPutsNobodyOutOfAFullProject() {
+    world = new World(Settings.of(3).withLanes(1), 1);
+    world.heapBytes = 64 << 20;
+    room = world.topics.getFirst();
+    var hosts = List.of(world.addGateway(room.home()));
+    gathering = new Gathering(world.settle());
+    for (int i = 0; i < 400; i++) {
+      gathering.join(Topic.parse(room.home() + "/greedy/" + i).orElseThrow(), hosts);
+    }
+    world.runFor(ofSeconds(10));
+    gathering.guests.stream().filter(it -> it.count == 0).forEach(Guest::leave);
+    var members = gathering.guests.stream().filter(it -> it.count == 1).toList();
+    // Another project's members lower its share to less than it has.
+    var gateway = world.addGateway(room.home());
+    for (int i = 0; i < 5; i++) join(gateway);
+    members.forEach(it -> it.refusal = null);
+
+    hosts.getFirst().running().pause();
+    leader().kill();
+    world.runFor(ofSeconds(4));
+    hosts.getFirst().running().resume();
+    world.runFor(ofSeconds(15));
+    members.forEach(it -> assertNull(it.refusal));
+  }
+
+  private void requireAStayWithRetention(Duration retention) {
+    open(Settings.of(3).withRetention(retention, ofMinutes(30)));
+    Guest bob = join(leader());
+    world.runFor(ofSeconds(70));
+    bob.vanish(true);
+    leader().kill();
+    anaCounts(2, ofSeconds(28));
+  }
+
+  private Machine killLeaderWithAMember() {
+    join(leader()).vanish(true);
+    return leader().kill();
+  }
+
+  private void open(Settings settings) {
+    world = new World(settings.withLanes(1), 1);
+    room = world.topics.getFirst();
+    var gateway = world.addGateway(room.home());
+    gathering = new Gathering(world.settle());
+    ana = join(gateway);
+  }
+
+  private Guest join(Host host) {
+    Guest guest = gathering.join(room, List.of(host));
+    gathering.requireRightWithin(ofSeconds(10));
+    return guest;
+  }
+
+  private Machine leader() {
+    return world.leaders(Attendee.rosterOf(room).lane(world.topology)).getFirst();
+  }
+
+  private Machine follower() {
+    return world.machines.stream()
+        .filter(it -> it.isUp() && !it.equals(leader()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void anaCounts(int count, Duration time) {
+    for (long millis = 0; millis < time.toMillis(); millis += 50) {
+      world.runFor(ofMillis(50));
+      assertEquals(count, ana.count, "after " + millis + " ms");
+    }
+  }
+}
