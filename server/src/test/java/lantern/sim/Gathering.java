@@ -137,9 +137,11 @@ public final class Gathering {
     }
     world.runFor(Duration.ofMillis(world.random.nextInt(15_000)));
     Runnable mend =
-        world.random.nextBoolean()
-            ? gateway.kill(true)::start
-            : world.isolate(world.in(gateway.region));
+        switch (world.random.nextInt(4)) {
+          case 0 -> gateway.kill(true)::start;
+          case 1 -> world.isolate(world.in(gateway.region));
+          default -> leader.kill()::start;
+        };
     int lastsMillis = world.random.nextInt(1000, 45_000);
     world.runFor(Duration.ofMillis(lastsMillis));
     mend.run();

@@ -91,6 +91,7 @@ public final class Instance extends Program {
             disk.column(),
             world.settings.retention(),
             this::open,
+            topics,
             new Levels(release, disk.floor()),
             (peer, service) -> world.wires.dial(this, peer, service),
             socket,

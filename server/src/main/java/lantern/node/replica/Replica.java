@@ -36,6 +36,7 @@ import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness.Standing;
+import lantern.base.topic.Topics;
 import lantern.replication.consensus.Consensus;
 import lantern.replication.consensus.Retention;
 import lantern.replication.consensus.Witnesses;
@@ -44,6 +45,7 @@ import lantern.replication.health.Stall;
 import lantern.replication.publish.Publishing;
 import lantern.replication.relay.Relay;
 import lantern.replication.relay.state.PullWindow;
+import lantern.replication.rooms.Rooms;
 import lantern.replication.wan.CallBacks;
 import lantern.replication.wan.Wan;
 
@@ -90,11 +92,13 @@ public final class Replica {
   private final ApplyRounds rounds;
   private final Rhythm rhythm;
   private final Upgrade upgrade;
+  private Retention.Policy retention;
   private Phase phase = new Phase.Starting();
   private boolean wasOvertaken;
 
   /**
    * @param open is asked for each lane as the topology comes to list it
+   * @param stored reads those lanes
    */
   public Replica(
       ReplicaId self,
@@ -102,6 +106,7 @@ public final class Replica {
       Column column,
       Retention.Policy retention,
       Function<LaneId, Lane> open,
+      Topics stored,
       Levels levels,
       Network network,
       Datagrams datagrams,
@@ -111,6 +116,7 @@ public final class Replica {
       LongSupplier wallMillis,
       long nowNanos) {
     this.self = self;
+    this.retention = retention;
     this.topology = topology;
     this.region = topology.regionOf(self);
     this.room = room;
@@ -154,7 +160,8 @@ public final class Replica {
             seals,
             room,
             budgets.publishBytes(),
-            budgets.roomBytes(),
+            new Rooms.Means(
+                stored, levels, () -> this.retention.retention(), wallMillis, budgets.roomBytes()),
             random,
             nowNanos);
     var reserve = new PullWindow.Reserve(budgets.reserveBytes(), budgets.windowBytes());
@@ -224,6 +231,7 @@ public final class Replica {
   }
 
   public void adopt(Retention.Policy retention) {
+    this.retention = retention;
     consensus.adopt(retention);
   }
 

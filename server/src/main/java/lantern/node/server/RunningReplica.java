@@ -41,6 +41,7 @@ import lantern.base.peer.Link;
 import lantern.base.peer.Metronome;
 import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
+import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness;
 import lantern.edge.delivery.Delivery;
@@ -109,6 +110,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             disk.column(),
             policyOf(config),
             id -> new Lane(id, disk.log(id), indexes.of(id)),
+            new ServedTopics(System::nanoTime, indexes.topics()),
             levels,
             network,
             network,

@@ -105,7 +105,7 @@ public final class Publishing implements Endpoint {
       SealDesk seals,
       Supplier<Room> room,
       long inHandMaxBytes,
-      long roomBytes,
+      Rooms.Means forRooms,
       RandomGenerator random,
       long nowNanos) {
     this.region = topology.regionOf(self);
@@ -125,11 +125,11 @@ public final class Publishing implements Endpoint {
     topology.follow(() -> sequencers.setReplicas(topology.replicas(region).size()));
     this.rooms =
         new Rooms(
-            homeLanes.size(),
+            homeLanes,
             lane -> leaders.appender(lane).isPresent(),
             (drafts, atNanos, answer) ->
                 accept(drafts, atNanos + WRITE_WITHIN_NANOS, Scope.LEADER_ONLY, answer, atNanos),
-            roomBytes);
+            forRooms);
     this.fromAbroad =
         new AdmissionController(
             (drafts, askedAtNanos, answer) ->
@@ -312,6 +312,7 @@ public final class Publishing implements Endpoint {
         nowNanos);
     router.tick(leaving, nowNanos);
     courier.tick(nowNanos);
+    rooms.tick(nowNanos);
     hops.forEach((link, hop) -> review(link, hop, nowNanos));
     hops.keySet().removeIf(Link::isClosed);
     inHand.stream()

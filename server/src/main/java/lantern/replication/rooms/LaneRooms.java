@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
@@ -36,6 +37,8 @@ final class LaneRooms {
 
   /** How often the rooms that time alone can change are looked at. */
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long AWAIT_READS_NANOS = MILLISECONDS.toNanos(5);
 
   private static final int ROUNDS_PER_SECOND = 20;
   private static final long SECOND_NANOS = SECONDS.toNanos(1);
@@ -99,6 +102,8 @@ final class LaneRooms {
   private final FairQueue<String, OpenRoom> due = new FairQueue<>();
   private final Set<OpenRoom> fading = new LinkedHashSet<>();
   private final SequencedSet<OpenRoom> oldestRosterFirst = new LinkedHashSet<>();
+  private final RosterArchive archive;
+  private final long sinceNanos;
 
   /** Empty until rosters may have a handover. Then, how often each is stored again. */
   private OptionalLong renewalNanos = OptionalLong.empty();
@@ -107,8 +112,14 @@ final class LaneRooms {
   private long nextRoundNanos;
   private boolean isWriting;
 
-  LaneRooms(Shares<String> memory, PublishService writer, long bytesPerSecond, long nowNanos) {
-    this.nextReviewNanos = nowNanos;
+  LaneRooms(
+      Shares<String> memory,
+      PublishService writer,
+      RosterArchive archive,
+      long bytesPerSecond,
+      long nowNanos) {
+    this.archive = archive;
+    this.sinceNanos = this.nextReviewNanos = nowNanos;
     this.memory = memory;
     this.writer = writer;
     this.roundBytes = bytesPerSecond / ROUNDS_PER_SECOND;
@@ -145,13 +156,15 @@ final class LaneRooms {
   long turn(long nowNanos) {
     if (leastRecentFirst.isEmpty() && rooms.isEmpty()) return Long.MAX_VALUE;
     if (nowNanos >= nextReviewNanos) age(nowNanos);
+    if (archive.isRecalling()) archive.turn(nowNanos);
     if (nowNanos >= nextWriteNanos()) write(nowNanos);
     long next = Math.min(nextReviewNanos, nextWriteNanos());
-    return next;
+    return archive.isRecalling() ? Math.min(next, nowNanos + AWAIT_READS_NANOS) : next;
   }
 
   /** This replica no longer leads. */
   void close() {
+    archive.forgetRecalls();
     for (Sender sender : leastRecentFirst.values()) {
       sender.rooms.forEach((room, bytes) -> memory.giveBack(room.topic.project(), bytes));
     }
@@ -217,6 +230,14 @@ final class LaneRooms {
   private OpenRoom open(Topic topic, long nowNanos) {
     var room = new OpenRoom(topic, nowNanos);
     rooms.put(topic, room);
+    if (nowNanos - sinceNanos < MemberNote.LEAVE_MATTERS_NANOS) {
+      room.isInLine = true;
+      ObjLongConsumer<StoredRoster> heir =
+          (stored, workedNanos) -> {
+            if (memory.admits(topic.project())) room.roster.inherit(stored, workedNanos);
+          };
+      archive.recall(topic, heir, () -> leaveLine(room), nowNanos);
+    }
     return room;
   }
 
@@ -295,7 +316,7 @@ final class LaneRooms {
     long bytes = 0;
     while (!due.isEmpty() && bytes < roundBytes && drafts.size() < Draft.MAX_PER_REQUEST) {
       OpenRoom room = due.takeNext().item();
-      StoredRoster roster = room.roster.take(0, 0, nowNanos);
+      StoredRoster roster = room.roster.take(archive.term(), archive.zeroMillis(), nowNanos);
       byte[] shown = roster.forClients().toJson();
       byte[] data = renewalNanos.isPresent() ? roster.toJson() : shown;
       var draft = new Draft(room.topic, data, null, OptionalLong.empty());

@@ -12,6 +12,7 @@ import lantern.base.presence.MemberNote;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
+import lantern.edge.delivery.StoredTopics;
 import org.junit.jupiter.api.Test;
 
 /** Rooms that have emptied, and wait for their last rosters to be written. */
@@ -30,6 +31,7 @@ final class LaneRoomsTest {
             written += drafts.size();
             answer.accept(Collections.nCopies(drafts.size(), ONE_TAKEN));
           },
+          new RosterArchive(new StoredTopics()),
           4 << 20,
           0);
 

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import lantern.KnownBug;
 import lantern.base.topic.Topic;
 import lantern.edge.presence.Attendee;
 import lantern.sim.Gathering;
@@ -74,7 +73,6 @@ class RosterPromisesTest {
   }
 
   @Test
-  @KnownBug("dead-leaders-members-go-early")
   void theMembersOfALeaderThatDiesStayForThirtySeconds() {
     open(new World(Settings.of(3), 1));
     var leader = world.leaders(Attendee.rosterOf(room).lane(world.topology)).getFirst();
