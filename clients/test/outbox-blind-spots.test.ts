@@ -1,7 +1,8 @@
-// Open bugs by which a page misjudges its database: `live` when it is wrong, or late when all is well.
+// Ways in which a page may misjudge its database: `live` when it is wrong, or late when all is well.
 
 import { equal } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
 import pg from 'pg';
 import { until } from './cluster.ts';
@@ -78,9 +79,15 @@ test('nor when an idle backend stays behind too, and sends its pulse', {
   await soonHonest();
 });
 
-test('a pulse inside an open transaction does not silence the others', {
-  todo: 'known bug open-transaction-stops-the-pulse',
-}, async (t) => {
+test('such a page does not stay live for good, since it looks again while nobody edits', async (t) => {
+  const { pool, moveAndEdit, soonHonest } = await openEdited(t, 'looks');
+  rig.recipe.withPulse(pool);
+  rig.recipe.withPulse(await moveAndEdit());
+  await sleep(30_000);
+  await soonHonest(60_000);
+});
+
+test('a pulse inside an open transaction does not silence the others', async (t) => {
   const { pool, url, page } = await openEdited(t, 'held');
   await pool.query('select lantern_pulse()');
   await beginPulse(t, url);
@@ -89,9 +96,7 @@ test('a pulse inside an open transaction does not silence the others', {
   equal(page.state, 'live');
 });
 
-test("a pulse is recorded while that of another schema's outbox commits", {
-  todo: 'known bug two-outboxes-drop-pulses',
-}, async (t) => {
+test("a pulse is recorded while that of another schema's outbox commits", async (t) => {
   const addOutbox = async (name: string) => {
     await rig.postgres.pool.query(`create role ${name} login superuser; create schema ${name};
       alter role ${name} set search_path = ${name}; alter role ${name} set lock_timeout = '10s'`);
@@ -110,9 +115,7 @@ test("a pulse is recorded while that of another schema's outbox commits", {
   equal((await south.pool.query(pulses)).rowCount, 1);
 });
 
-test("a relay soon follows its database's name, though the old primary has gone silent", {
-  todo: 'known bug vanished-primary-stalls-the-relay',
-}, async (t) => {
+test("a relay soon follows its database's name, though the old primary has gone silent", async (t) => {
   const topic = 'lisbon/vanished/board';
   const gate = await Gate.before(t, rig.postgres.url);
   const relay = rig.startRelay(t, { url: gate.url });

@@ -1,4 +1,4 @@
-// Open bugs by which a board is left without an owner, or one bad board holds a relay up.
+// No board may be left without an owner, and no bad board may hold a relay up.
 
 import { deepEqual, rejects } from 'node:assert/strict';
 import { readdirSync, rmSync, writeFileSync } from 'node:fs';
@@ -61,9 +61,7 @@ test("a live page shows no stranger's event on a board that has yet to be claime
   );
 });
 
-test('a board named `_lantern` does not keep the others from being claimed', {
-  todo: 'known bug one-board-stops-all-claims',
-}, async (t) => {
+test('a board named `_lantern` does not keep the others from being claimed', async (t) => {
   const { url, pool } = await rig.addDatabase(t, 'reserved');
   await addIdle(pool, ['lisbon/acme/_lantern', ...range(1_100).map((n) => `lisbon/shop/${n}`)]);
   const relay = startRelay(t, { url });
@@ -84,25 +82,13 @@ async function assertClaimsUnderLimit(t: TestContext, boards: number, events_per
   await Promise.all(topics.map((topic) => rejects(publishForeign(topic), /has an owner/)));
 }
 
-test(
-  'a relay whose token allows 50 events a second claims 900 boards',
-  {
-    todo: 'known bug limited-relay-never-claims',
-  },
-  (t) => assertClaimsUnderLimit(t, 900, 50),
-);
+test('a relay whose token allows 50 events a second claims 900 boards', (t) =>
+  assertClaimsUnderLimit(t, 900, 50));
 
-test(
-  'one whose token allows 10 starts a generation, and claims its one board',
-  {
-    todo: 'known bug limited-relay-never-beats',
-  },
-  (t) => assertClaimsUnderLimit(t, 1, 10),
-);
+test('one whose token allows 10 starts a generation, and claims its one board', (t) =>
+  assertClaimsUnderLimit(t, 1, 10));
 
-test('a relay is ready again once a board with a malformed topic has been renamed', {
-  todo: 'known bug renamed-bad-board-keeps-relay-unready',
-}, async (t) => {
+test('a relay is ready again once a board with a malformed topic has been renamed', async (t) => {
   const { url, pool } = await rig.addDatabase(t, 'renamed');
   const admin = `127.0.0.1:${await freePort()}`;
   const isReady = () => answers(`http://${admin}/readyz`);
@@ -115,9 +101,7 @@ test('a relay is ready again once a board with a malformed topic has been rename
   await soon('it is ready, with no row left', async () => (await isReady()) && isDrained());
 });
 
-test('idle boards are claimed again when one lane loses its history', {
-  todo: 'known bug outbox-misses-one-lanes-epoch',
-}, async (t) => {
+test('idle boards are claimed again when one lane loses its history', async (t) => {
   const { url, pool } = await rig.addDatabase(t, 'lanes');
   const topics = range(32).map((n) => `lisbon/lanes/${n}`);
   await addIdle(pool, topics);

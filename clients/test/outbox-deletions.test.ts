@@ -130,11 +130,10 @@ test('a deletion commits though a relay has taken a row that it still sees', asy
   await rig.edit(topic);
   const session = await rig.postgres.pool.connect();
   t.after(() => session.release());
-  await session.query(`begin isolation level repeatable read;
-    delete from boards where topic = '${topic}'`);
+  await session.query('begin isolation level repeatable read; select from outbox');
   await query(`set local lantern.relay = 'on'; delete from outbox where topic = '${topic}'`);
 
-  await session.query('set constraints all immediate');
+  await session.query(`delete from boards where topic = '${topic}'; set constraints all immediate`);
 
   const { rows } = await session.query(`select current_setting('lantern.relay', true) as flag`);
   notEqual(rows[0].flag, 'on');

@@ -42,9 +42,7 @@ test('a standby with no slot that reconnects reloads no page', {
   equal(page.loads, loads);
 });
 
-test('a transaction can make a board again while its old rows wait', {
-  todo: 'known bug remade-board-edit-fails',
-}, async (t) => {
+test('a transaction can make a board again while its old rows wait', async (t) => {
   const topic = 'lisbon/known/remade';
   await rig.edit(topic);
   const session = await rig.postgres.pool.connect();
@@ -53,9 +51,7 @@ test('a transaction can make a board again while its old rows wait', {
   await rig.edit(topic, 1, session);
 });
 
-test('a page follows a move that it slept through, with a token for only the new name', {
-  todo: 'known bug slept-page-misses-a-move',
-}, async (t) => {
+test('a page follows a move that it slept through, with a token for only the new name', async (t) => {
   const { cluster } = rig;
   const file = join(cluster.folder, 'movable.mjs');
   const movable = cluster.example('guides/move-a-project.md', 'follow-moves.mjs');

@@ -97,9 +97,7 @@ test("a new schema with the name of the relay's role changes nothing", async (t)
   equal((await query(`select to_regnamespace('app_lantern') id`)).rows[0].id, null);
 });
 
-test('nor does one that is there before the first relay', {
-  todo: 'known bug role-named-schema-splits-the-outbox',
-}, async (t) => {
+test('nor does one that is there before the first relay', async (t) => {
   await query('create schema app');
   const relay = rig.startRelay(t);
   t.after(() => query('drop schema if exists app, app_lantern cascade'));

@@ -146,9 +146,7 @@ test('a relay runs no query while a stranger may create functions on its path', 
   await rig.heartbeat();
 });
 
-test('a relay goes on while the database takes no more connections', {
-  todo: 'known bug full-database-starves-the-relay',
-}, async (t) => {
+test('a relay goes on while the database takes no more connections', async (t) => {
   await query(`set local role relay; ${TABLES}`);
   const relay = rig.startRelay(t, { url: urlOf('relay') });
   await rig.heartbeat();
@@ -157,4 +155,10 @@ test('a relay goes on while the database takes no more connections', {
   await until('it is refused', () => /too many connections/.test(relay.log));
   await rig.edit('lisbon/full/board');
   await soon('the row is sent', async () => !(await rig.waiting()), 5_000);
+
+  // The refusal may have come from a new primary, so the relay vouches for no board meanwhile.
+  await rig.heartbeat();
+  const pages = await rig.open(t, 'sydney', ['lisbon/full/board'], 'lagging');
+  await query('alter role relay connection limit -1');
+  await rig.agree(pages);
 });

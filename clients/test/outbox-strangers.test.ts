@@ -77,10 +77,14 @@ for (const [flaw, refused] of [
     t.after(() => query('delete from outbox'));
     gate.hold(refused);
     await rig.edit(refused);
-    await until('it is tried', () => gate.isHolding);
+    // A malformed one is set aside unsent.
+    await until('it is found', () => gate.isHolding || relay.log.includes(refused));
     await rig.edit(topic);
     await until('the edit arrives', () => Object.keys({ ...pages[0]?.cards }).length === 2);
-    ok(!/rows wait/.test(relay.log), 'the relay had not yet given up on the answer');
+    ok(
+      !(gate.isHolding && /rows wait/.test(relay.log)),
+      'the relay had not yet given up on the answer',
+    );
   });
 }
 

@@ -21,8 +21,10 @@ const useCards = (lantern?: Lantern) =>
 function Board({ lantern }: Props) {
   const { board = {}, lagMs, resets } = useCards(lantern);
   const [failed, setFailed] = useState(false);
-  const [pointed, point] = useState<string | null>(null);
-  const { count, members, id } = usePresence(lantern, SETTINGS.topic, pointed);
+  const [pointed, point] = useState<{ card: string; column: string } | null>(null);
+  // A card that moves away gets no `pointerleave`.
+  if (pointed && board[pointed.card] !== pointed.column) point(null);
+  const { count, members, id } = usePresence(lantern, SETTINGS.topic, pointed?.card ?? null);
   const isEyed = (card: string) => members.some((tab) => tab.id !== id && tab.state === card);
   const post = async (path: string, query: Record<string, string>) => {
     const url = `${path}?${new URLSearchParams(query)}`;
@@ -41,7 +43,7 @@ function Board({ lantern }: Props) {
                 type="button"
                 key={card}
                 onClick={() => post('/move', { card, column: COLUMNS[index + 1] ?? 'todo' })}
-                onPointerEnter={() => point(card)}
+                onPointerEnter={() => point({ card, column })}
                 onPointerLeave={() => point(null)}
                 style={{ outline: isEyed(card) ? '2px solid orange' : undefined }}
               >
@@ -82,15 +84,18 @@ function NewestGuest({ lantern }: Props) {
 }
 
 function App({ guest }: { guest: Guest }) {
-  const [isSignedOut, setSignedOut] = useState(false);
+  const [farewell, setFarewell] = useState<string>();
   const lantern = useLantern({
     addresses: SETTINGS.addresses,
     user: guest.user,
-    token: async () => (await fetch(`/token?${new URLSearchParams(guest)}`)).json(),
-    onError: (error) => (error.code === 'signed_out' ? setSignedOut(true) : console.warn(error)),
+    async token() {
+      const answer = await (await fetch(`/token?${new URLSearchParams(guest)}`)).json();
+      setFarewell(answer.farewell);
+      return answer.farewell ? null : answer; // Null tells the client that its user is signed out.
+    },
   });
   const status = useStatus(lantern, SETTINGS.topic);
-  if (isSignedOut) return <p role="alert">You were removed from this board.</p>;
+  if (farewell) return <p role="alert">{farewell}</p>;
   return (
     <>
       <p role="status">{status}</p>

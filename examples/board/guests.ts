@@ -11,21 +11,26 @@ const MAX_GUESTS = 1000;
 const secret = LANTERN_SECRET_FILE
   ? readFileSync(LANTERN_SECRET_FILE, 'utf8').trimEnd()
   : randomUUID();
-const sessionOf = new Map<string, string>();
+const guests = new Map<string, { session: string; isRemoved: boolean }>();
 
 export function admit() {
   const guest = { user: `guest-${randomUUID().slice(0, 6)}`, session: randomUUID() };
-  sessionOf.set(guest.user, guest.session);
-  const [oldest = ''] = sessionOf.keys();
-  if (sessionOf.size > MAX_GUESTS) signOut(oldest);
+  guests.set(guest.user, { session: guest.session, isRemoved: false });
+  const [oldest = ''] = guests.keys();
+  if (guests.size > MAX_GUESTS) guests.delete(oldest);
   return guest;
 }
 
-export const signOut = (user: string) => sessionOf.delete(user);
+export function signOut(user: string) {
+  const guest = guests.get(user);
+  if (guest) guest.isRemoved = true;
+}
 
-/** Null tells the page that it is signed out. */
+/** A token, or why there is none. A restart forgets every guest. */
 export function tokenFor({ user = '', session = '' }: Record<string, string>) {
-  if (sessionOf.get(user) !== session) return null;
+  const guest = guests.get(user);
+  if (guest?.session !== session) return { farewell: 'Your login has ended. Reload the page.' };
+  if (guest.isRemoved) return { farewell: 'You were removed from this board.' };
   const iat = Math.floor(Date.now() / 1000);
   const lantern = {
     subscribe: ['lisbon/example/*', 'lisbon/_outbox/*'],

@@ -51,11 +51,23 @@ async function move(card: string | null, column: string | null) {
   );
 }
 
+let newestGuest: string | undefined;
+
 /** The widget's value is in no database. Lantern keeps it, and each new one replaces it. */
 function welcome() {
   const guest = admit();
-  publisher.publish(NEWEST_GUEST, guest.user, { keep: '7d' }).catch(console.warn);
+  newestGuest = guest.user;
+  announce(guest.user);
   return JSON.stringify(guest);
+}
+
+/** The publisher gives up after a minute, and a cut may last longer. */
+function announce(user: string) {
+  if (user !== newestGuest) return;
+  publisher.publish(NEWEST_GUEST, user, { keep: '7d' }).catch((error) => {
+    console.warn(error);
+    setTimeout(announce, 1_000, user);
+  });
 }
 
 /** The session ends first, or the page would fetch a new token when Lantern closes its socket. */

@@ -1,4 +1,4 @@
-# A relay whose token allows 10 events a second sends no heartbeat in a new generation (open)
+# A relay whose token allows 10 events a second sends no heartbeat in a new generation
 
 **Found by** a model that was writing a test of claims under a limit, on real processes.
 
@@ -10,6 +10,12 @@
 
 **Control.** With a limit of 50, a relay starts its generation and claims 300 boards.
 
-**Fix.** None has been tried.
+**The same in claims.** They offer 1,000 topics at once, so under about 90 events a second they never got past the first 1,000 boards (`limited-relay-never-claims`).
 
-**Test.** A marked one in `outbox-claims.test.ts`.
+**Fix.** Both ask through `Heads`, which now keeps the answers that it has, and offers only the rest again. It gives up when a whole round settles none.
+
+That alone took over 30 s for 900 boards at 50 a second, since each refusal costs a wait of seconds. So `TokenPace` also keeps these questions at 95% of the limit that it reads in the token.
+
+**Tests.** Two in `outbox-claims.test.ts`.
+
+**Cost.** If one lane is down, a step takes 10 s longer to report that.

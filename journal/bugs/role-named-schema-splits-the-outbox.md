@@ -1,4 +1,4 @@
-# A schema with the name of the relay's role left pages reloading (in part)
+# A schema with the name of the relay's role left pages reloading
 
 **Found by** a model testing the outbox. After `create schema app`, no page was `live` again, while the relay was ready.
 
@@ -8,4 +8,4 @@
 
 **Test.** "a new schema with the name of the relay's role" in `outbox-migrations.test.ts`.
 
-**What is left.** If that schema is there before the first relay, its functions go into it, and a backend with another role gets "function does not exist". Nothing was tried: databases that 0.4.0 set up so have their parts there. The next test is marked for that.
+**If that schema is there first.** The relay's functions then went into it, and a backend with another role got "function does not exist". The set-up now puts the schema of `boards` first on its path. It does not if the parts are already elsewhere, so that older relays go on finding the same ones. The next test there shows it.

@@ -1,4 +1,4 @@
-# A relay stalls for 30 s if the old primary vanishes in a failover (open)
+# A relay stalls for 30 s if the old primary vanishes in a failover
 
 **Found by** a model that was testing the clients and the outbox on real processes.
 
@@ -10,6 +10,8 @@
 
 **Control.** If the old primary goes on answering, the edit takes 5 or 6 s.
 
-**Fix.** None has been tried.
+**Fix.** The redial waits only a second for a turn. If it reaches another server, it aborts the connections to the old one, those in use too.
 
-**Test.** A marked one in `outbox-blind-spots.test.ts`.
+**Test.** The last in `outbox-blind-spots.test.ts`.
+
+**Cost.** A fifth connection, for a moment, while all four have been busy for a second.

@@ -66,6 +66,9 @@ const CROWD_MS = 10_000;
 const RECHECK_AFTER_MS = 1_000;
 /** A load takes events that are in doubt off the page, so a standby is given time to get them. */
 const RECHECK_NEW_BOARD_AFTER_MS = 5_000;
+/** How old a snapshot of a quiet database gets before it is loaded again: at first, and in the end. */
+const FIRST_LOOK_MS = 30_000;
+const RAREST_LOOK_MS = 480_000;
 const LONGEST_REFUSED_MS = 60_000;
 /** A misspelt home is unknown everywhere, and each move interrupts the connection's other topics. */
 const MAX_MOVES = 3;
@@ -99,6 +102,8 @@ export class Follower {
   #heartbeats: Heartbeats | undefined;
   #landmark: Landmark | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
+  #lookTimer: ReturnType<typeof setTimeout> | undefined;
+  #lookAfterMs = FIRST_LOOK_MS;
   /** Counts the steps that were left, so that what one of them was waiting for is ignored. */
   #step = 0;
   #state: TopicState = 'connecting';
@@ -272,8 +277,21 @@ export class Follower {
         if (newGeneration) this.#reset({ ...latest, reason: 'new_generation' }, waitMs);
         else this.#startOver(waitMs);
       },
+      quiet: () => this.#lookAgain(),
       refused: this.#refused,
     });
+  }
+
+  /** Only its backend can tell a page that the application has moved to another database. */
+  #lookAgain(): void {
+    if (this.#lookTimer || steadyMs() - this.#loadedAtMs < this.#lookAfterMs) return;
+    this.#lookTimer = setTimeout(
+      () => {
+        this.#lookAfterMs = Math.min(4 * this.#lookAfterMs, RAREST_LOOK_MS);
+        this.#startOver(0);
+      },
+      (Math.random() * this.#lookAfterMs) / 3,
+    );
   }
 
   /** A standby or a cache is slow to get a new board, so its events are shown, but not as `live`. */
@@ -363,6 +381,8 @@ export class Follower {
     this.#loadedAtMs = Number.POSITIVE_INFINITY;
     this.#isRefused = false;
     clearTimeout(this.#timer);
+    clearTimeout(this.#lookTimer);
+    this.#lookTimer = undefined;
     this.#subscription?.close();
     this.#delivery?.close();
     this.#heartbeats?.close();

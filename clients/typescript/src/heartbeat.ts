@@ -28,6 +28,8 @@ interface Beat {
   readonly lag_ms: number | null;
   /** The hashes of the topics that have late rows. Left out when they are too many to list. */
   readonly late?: number[];
+  /** Nobody has edited any board of the database for 30 s. */
+  readonly quiet?: boolean;
 }
 
 interface Source {
@@ -41,12 +43,16 @@ interface Listener {
   changed(): void;
   /** The snapshot may hold edits that the database has lost. */
   doubted(newGeneration: boolean): void;
+  /** Nothing shows that the application still uses the relays' database. Comes with each such heartbeat. */
+  quiet(): void;
   refused(error: LanternError): void;
 }
 
 const BEAT_EVERY_MS = 5_000;
 /** One heartbeat may be missed. */
 const SILENCE_MS = 12_000;
+/** A backend that is just back from an outage is left alone for this many. */
+const CALM_BEATS = 6;
 
 export function parseGeneration(text: string | null): Generation {
   if (text === null)
@@ -75,6 +81,7 @@ export class Heartbeats {
   #confirmed = false;
   /** It has caught up with the heartbeats, and has taken the word of the latest. */
   #hasBegun = false;
+  #beatsOnTime = 0;
 
   constructor(
     board: string,
@@ -182,8 +189,11 @@ export class Heartbeats {
     // A replayed heartbeat may be of any age, and one that waited behind a cut is as old as that.
     const delayMs = this.#source.delayMs(this.#snapshot.topic);
     if (this.#state === 'catching_up' || delayMs === null) return;
+    this.#beatsOnTime = this.lagMs === 0 ? this.#beatsOnTime + 1 : 0;
     this.lagMs = this.#lagIn(data);
     this.#heard(plus(now(), -delayMs));
+    if (data.quiet && this.state === 'live' && this.#beatsOnTime >= CALM_BEATS)
+      this.#listener.quiet();
     this.#listener.changed();
   }
 

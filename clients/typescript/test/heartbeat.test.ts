@@ -220,3 +220,15 @@ test('a board that does not exist takes no event on trust', async (t) => {
   socket.say(event(1));
   deepEqual([seen, page.state], [[], 'catching_up']);
 });
+
+test('a page loads again once its database has been quiet for a while, and only then', async (t) => {
+  const { socket, idle, states, beat } = await open(t, 5);
+  for (const _ of range(60)) {
+    await idle(socket, 5);
+    beat();
+  }
+  deepEqual(states.splice(0), ['catching_up', 'live']);
+  beat({ quiet: true });
+  await idle(socket, 11);
+  deepEqual(states, ['catching_up']);
+});

@@ -204,7 +204,8 @@ begin
 
   -- The backend says with this that it still uses this database. It runs with its owner's rights, so
   -- it names its tables in full, and serves only those who may edit boards. Its row matches no home:
-  -- a table of its own would stand in the way of restoring an earlier dump. No call waits for another.
+  -- a table of its own would stand in the way of restoring an earlier dump. No call waits for another:
+  -- each takes the first row that no open transaction holds.
   -- Once the relays have left, as after a failover, a call that follows a recorded one fails. A pool then
   -- drops the connection that its pulse has kept alive. The calls in between still keep the pulse going.
   declare body text := format($$ begin
@@ -213,14 +214,17 @@ begin
         raise insufficient_privilege using message = 'lantern_pulse is for roles that may update boards';
       end if;
       if (select max(written_at) filter (where strpos(home, '/') = 0) < clock_timestamp() - interval '12 s'
-          and max(written_at) filter (where home = '/pulse') > clock_timestamp() - interval '4 s' from %2$s) then
+          and max(written_at) filter (where starts_with(home, '/pulse')) > clock_timestamp() - interval '4 s' from %2$s) then
         raise 'no outbox relay has written a heartbeat here for 12 s. If the database has moved, connect again';
       end if;
-      if not pg_try_advisory_xact_lock(hashtext('lantern_pulse')) then return; end if;
-      insert into %2$s as saved (home, topic, generation, identity, stamp, run, beat, written_at)
-      values ('/pulse', '', 0, '', '', '', 0, clock_timestamp())
-      on conflict (home) do update set written_at = excluded.written_at
-      where abs(extract(epoch from excluded.written_at - saved.written_at)) > 0.5;
+      for slot in 0..99 loop
+        continue when not pg_try_advisory_xact_lock(hashtext(%2$L), slot);
+        insert into %2$s as saved (home, topic, generation, identity, stamp, run, beat, written_at)
+        values (concat('/pulse', nullif(slot, 0)), '', 0, '', '', '', 0, clock_timestamp())
+        on conflict (home) do update set written_at = excluded.written_at
+        where abs(extract(epoch from excluded.written_at - saved.written_at)) > 0.5;
+        return;
+      end loop;
     end $$,
     (select format('%s.boards', relnamespace::regnamespace) from pg_class where oid = 'boards'::regclass),
     (select format('%s.lantern_generations', relnamespace::regnamespace)
@@ -247,7 +251,9 @@ begin
         end if;
         execute format('create constraint trigger %I after %s on %s %s execute function %I()',
           name, missing.events, missing.part::regclass,
-          case when missing.watcher like 'board%' then 'initially deferred for each row'
+          case missing.watcher when 'board_changed' then 'initially deferred for each row'
+            -- At once, so that the same transaction can use the board's numbers again.
+            when 'board_deleted' then 'for each row'
             else $$for each row when (current_setting('lantern.relay', true) is distinct from 'on')$$ end,
           missing.watcher);
       end if;

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes this outbox the owner of the topics of one home's idle boards. Every row that a relay sends
- * claims its own topic, so one pass is enough. Another is made only in a new generation, as the
- * home may have lost its owners, and with a token that covers other boards.
+ * claims its own topic, so one pass is enough. Another is made only in a new generation or epoch,
+ * as the home may have lost its owners, and with a token that covers other boards.
  */
 final class Claims {
   private static final System.Logger LOG = System.getLogger(Claims.class.getName());
@@ -42,13 +42,14 @@ final class Claims {
           .formatted(Row.LEFT, BEHIND);
 
   /** What a pass is made for. */
-  private record Pass(long generation, Grant grant) {}
+  private record Pass(long generation, Map<String, String> epochs, Grant grant) {}
 
   private final String home;
   private final Heartbeat heartbeat;
   private final Database database;
-  private final Publisher publisher;
+  private final TokenPace.Paced publisher;
   private final Permits permits;
+  private final LaneProbes lanes;
   private @Nullable Pass pass;
 
   /** The last board that the pass has dealt with, or null once it has ended. */
@@ -61,14 +62,15 @@ final class Claims {
     this.home = home;
     this.heartbeat = heartbeat;
     this.database = database;
-    this.publisher = publisher;
+    this.publisher = permits.pace.of(publisher);
     this.permits = permits;
+    this.lanes = new LaneProbes(publisher, permits);
   }
 
   Duration step() throws SQLException, IOException {
     var beat = heartbeat.lastAnswered();
     if (beat == null) return Heartbeat.LOOK_EVERY;
-    var wanted = new Pass(beat.generation(), permits.grant());
+    var wanted = new Pass(beat.generation(), lanes.epochs(beat), permits.grant());
     if (!wanted.equals(pass)) {
       pass = wanted;
       after = "";

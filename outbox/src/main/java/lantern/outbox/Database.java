@@ -5,9 +5,12 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Properties;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A few connections to PostgreSQL. Nothing outlasts a transaction, neither a setting nor a prepared
@@ -15,6 +18,8 @@ import java.util.concurrent.Semaphore;
  */
 public final class Database {
   private static final int MAX_CONNECTIONS = 4;
+
+  private static final String TOO_MANY_CONNECTIONS = "53300";
 
   static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(20);
 
@@ -77,7 +82,13 @@ public final class Database {
   private final String url;
   private final Properties settings = new Properties();
   private final Semaphore turns = new Semaphore(MAX_CONNECTIONS, true);
-  private final Queue<Session> idle = new ConcurrentLinkedQueue<>();
+  private final BlockingQueue<Session> idle = new LinkedBlockingQueue<>();
+  private final Set<Session> open = ConcurrentHashMap.newKeySet();
+
+  /** The last dial was refused for lack of room, so transactions share what is open. */
+  private volatile boolean isFull;
+
+  private volatile boolean mayHaveMoved;
 
   /** The start time of the server that the address last led to. No other server is used. */
   private volatile String server = "";
@@ -126,56 +137,102 @@ public final class Database {
     try {
       var session = take();
       var connection = session.connection();
+      boolean isSound = false;
       try {
         var sql = new Sql(connection);
         sql.execute(SETTINGS);
         T result = work.in(sql);
         connection.commit();
-        idle.add(session);
+        isSound = true;
         return result;
-      } catch (SQLException | RuntimeException e) {
+      } catch (SQLException e) {
         // After any other failure, the connection may be dead.
-        if (e instanceof SQLException s && String.valueOf(s.getSQLState()).matches(SOUND_AFTER)) {
+        if (String.valueOf(e.getSQLState()).matches(SOUND_AFTER)) {
           connection.rollback();
-          idle.add(session);
-        } else connection.close();
+          isSound = true;
+        }
         throw e;
+      } finally {
+        if (isSound) idle.add(session);
+        else close(session);
       }
     } finally {
       turns.release();
     }
   }
 
+  /** Whether a full database keeps it from seeing where the address leads now. */
+  boolean mayHaveMoved() {
+    return mayHaveMoved;
+  }
+
   /**
    * Replaces a connection. After a failover, those that are open may still reach the old primary.
+   * If that has gone silent they hold every turn, so this does not wait long for one, and ends
+   * them.
    */
-  void redial() throws SQLException {
-    turns.acquireUninterruptibly();
+  void redial() throws SQLException, InterruptedException {
+    boolean hasTurn = turns.tryAcquire(1, TimeUnit.SECONDS);
     try {
-      take().connection().close();
-      idle.add(dial());
+      // A full database would not give the last one back.
+      if (open.size() > 1 && idle.poll() instanceof Session oldest) close(oldest);
+      var fresh = dial();
+      if (hasTurn) idle.add(fresh);
+      else close(fresh);
+      for (var session : open) {
+        if (!session.server().equals(fresh.server())) session.connection().abort(Runnable::run);
+      }
+      mayHaveMoved = false;
+    } catch (SQLException e) {
+      mayHaveMoved = TOO_MANY_CONNECTIONS.equals(e.getSQLState());
+      throw e;
     } finally {
-      turns.release();
+      if (hasTurn) turns.release();
     }
   }
 
   private Session take() throws SQLException {
-    for (Session session; (session = idle.poll()) != null; session.connection().close()) {
-      if (session.server().equals(server)) return session;
+    try {
+      while (true) {
+        boolean mustShare = isFull && !open.isEmpty();
+        var session = idle.poll(mustShare ? 1 : 0, TimeUnit.SECONDS);
+        if (session != null) {
+          if (session.server().equals(server)) return session;
+          close(session);
+        } else if (!mustShare) {
+          try {
+            return dial();
+          } catch (SQLException e) {
+            if (!isFull || open.isEmpty()) throw e;
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("it was stopped", e);
     }
-    return dial();
   }
 
   private Session dial() throws SQLException {
-    var reached = "";
     try {
       var connection = DriverManager.getConnection(url, settings);
-      reached = new Sql(connection).texts("select pg_postmaster_start_time()").getFirst();
+      var reached = new Sql(connection).texts("select pg_postmaster_start_time()").getFirst();
       connection.setAutoCommit(false);
-      return new Session(connection, reached);
-    } finally {
+      var session = new Session(connection, reached);
+      open.add(session);
       server = reached;
+      isFull = false;
+      return session;
+    } catch (SQLException e) {
+      isFull = TOO_MANY_CONNECTIONS.equals(e.getSQLState());
+      if (!isFull) server = "";
+      throw e;
     }
+  }
+
+  private void close(Session session) throws SQLException {
+    open.remove(session);
+    session.connection().close();
   }
 
   static boolean isStatementTimeout(SQLException failure) {

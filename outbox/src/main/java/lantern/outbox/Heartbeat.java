@@ -32,6 +32,9 @@ final class Heartbeat {
   private static final System.Logger LOG = System.getLogger(Heartbeat.class.getName());
   private static final int MAX_LISTED_BOARDS = 100;
 
+  /** A database that nobody edits may have been left, which only a new snapshot would show. */
+  private static final Duration QUIET_AFTER = Duration.ofSeconds(30);
+
   /**
    * A generation's number is a fence: its events are numbered above it, and all earlier ones below.
    * A restored database knows none of those, so the number comes from the time, and grows faster
@@ -135,7 +138,7 @@ final class Heartbeat {
    * database does not know of, is replaced instead.
    */
   private boolean enterInLedger(Beat beat) throws SQLException, IOException {
-    var ledger = new Ledger(beat.topic(), publishers.heartbeats());
+    var ledger = new Ledger(beat.topic(), permits.pace.of(publishers.heartbeats()));
     var entry = ledger.topicOf(beat.generation());
     if (beat.generation() == 0 || entry.equals(lastEntry) || !permits.cover(entry)) return true;
     var highest = ledger.highestAbove(beat.generation());
@@ -207,8 +210,7 @@ final class Heartbeat {
 
   /** A home that goes back only a little may lose boards' events, and no heartbeat. */
   private void stored(Sql sql, Beat beat, Receipt receipt) throws SQLException {
-    var epoch = receipt.cursor().substring(0, receipt.cursor().lastIndexOf('-'));
-    if (isLatest(sql, beat) && !beat.markStored(sql, epoch))
+    if (isLatest(sql, beat) && !beat.markStored(sql, LaneProbes.epochOf(receipt)))
       startGeneration(sql, beat, beat.seq() + 1, "that home has a new epoch");
   }
 
@@ -249,14 +251,18 @@ final class Heartbeat {
   /** Every viewer reads this, so it names late boards only by their hashes. */
   private String data(Beat beat) throws SQLException {
     boolean isSilent = database.transaction(pulse::isSilent);
-    var late = isSilent ? Backlog.Late.UNKNOWN : backlog.late(EVERY, MAX_LISTED_BOARDS);
+    var late =
+        isSilent || database.mayHaveMoved()
+            ? Backlog.Late.UNKNOWN
+            : backlog.late(EVERY, MAX_LISTED_BOARDS);
     var longest = late.longest();
     var topics = late.topics();
-    return "{\"generation\":%s,\"run\":\"%s\",\"lag_ms\":%s%s}"
+    return "{\"generation\":%s,\"run\":\"%s\",\"lag_ms\":%s%s%s}"
         .formatted(
             beat.generation(),
             beat.run(),
             longest == null ? "null" : Long.toString(longest.toMillis()),
-            topics == null ? "" : ",\"late\":" + topics.stream().map(String::hashCode).toList());
+            topics == null ? "" : ",\"late\":" + topics.stream().map(String::hashCode).toList(),
+            standbys.sinceLastEdit().compareTo(QUIET_AFTER) >= 0 ? ",\"quiet\":true" : "");
   }
 }

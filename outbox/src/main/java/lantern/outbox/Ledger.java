@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import lantern.client.Publisher;
 
 /**
  * The generations that have been used under one name, kept in Lantern, where no restore of the
@@ -14,7 +13,7 @@ import lantern.client.Publisher;
  * <p>All that lasts there, and that a relay can read, is whether a topic has had an event. So a
  * generation is written in hexadecimal, and each prefix of that names a topic that gets one.
  */
-record Ledger(String heartbeatTopic, Publisher publisher) {
+record Ledger(String heartbeatTopic, TokenPace.Paced publisher) {
   private static final int DIGITS = 12;
 
   void add(long generation) throws IOException {

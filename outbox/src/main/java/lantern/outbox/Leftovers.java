@@ -1,10 +1,11 @@
 package lantern.outbox;
 
 import java.sql.SQLException;
+import java.util.List;
 
 /**
- * The rows that boards left behind when they were moved out of a home, or deleted, and that can
- * never be sent because the home is gone too.
+ * The rows that boards left behind when they were moved, or deleted, and that can never be sent
+ * because the home is gone too, or the topic is malformed.
  */
 final class Leftovers {
   /** While a region is being added, another relay may have a replica that already lists it. */
@@ -16,7 +17,7 @@ final class Leftovers {
   /** A board that leaves its topic marks that with a row at 0 or below. */
   private static final String LEFT_TOPICS =
       """
-      select topic from outbox marked where seq <= 0 and split_part(topic, '/', 1) = ?
+      select topic from outbox marked where seq <= 0 and %s
         and not exists (select from boards where topic = marked.topic) limit 20000""";
 
   /** A board may have been made again since. */
@@ -27,6 +28,13 @@ final class Leftovers {
 
   private Leftovers() {}
 
+  /** No page can follow these topics, so none misses their resets. Returns how many it deleted. */
+  static int dropMalformed(Sql sql, List<String> topics) throws SQLException {
+    var names = Sql.textArray(topics, topic -> topic);
+    return delete(
+        sql, sql.texts(LEFT_TOPICS.formatted("left(topic, 256) in (select unnest(?))"), names));
+  }
+
   /**
    * Returns how many it deleted. If the home ever comes back, it starts a generation, which stands
    * for the resets that are dropped here.
@@ -34,9 +42,13 @@ final class Leftovers {
   static int drop(Sql sql, String home) throws SQLException {
     Beat.lock(sql, home);
     if (sql.holds(IS_SERVED, home)) return 0;
-    var topics = sql.texts(LEFT_TOPICS, home);
+    var topics = sql.texts(LEFT_TOPICS.formatted("split_part(topic, '/', 1) = ?"), home);
     if (topics.isEmpty()) return 0;
     sql.execute("update lantern_generations set identity = '' where home = ?", home);
-    return sql.texts(DELETE, Sql.textArray(topics, topic -> topic)).size();
+    return delete(sql, topics);
+  }
+
+  private static int delete(Sql sql, List<String> topics) throws SQLException {
+    return topics.isEmpty() ? 0 : sql.texts(DELETE, Sql.textArray(topics, topic -> topic)).size();
   }
 }

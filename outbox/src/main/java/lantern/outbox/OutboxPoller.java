@@ -32,7 +32,7 @@ public final class OutboxPoller {
   private static final String SET_UP_MISTAKE = "(28|3D|42)...|08004";
 
   private static final String STRAY =
-      "the topic is too long, or names no home of the cluster. Give the board another, or delete it";
+      "the topic is malformed or too long, or names no home of the cluster. Give the board another, or delete it";
 
   /** Each costs a read of the outbox, every 5 s. */
   private static final int MAX_LOST_HOMES = 20;
@@ -134,17 +134,22 @@ public final class OutboxPoller {
             .filter(topic -> backlogOf(topic).equals(strays))
             .toList();
     var lostHomes = topics.stream().map(OutboxPoller::homeOf).filter(not(homes::containsKey));
-    int dropped = 0;
+    var malformed = topics.stream().filter(Permits::isMalformed).toList();
+    int dropped =
+        malformed.isEmpty()
+            ? 0
+            : database.transaction(sql -> Leftovers.dropMalformed(sql, malformed));
     for (var home : lostHomes.distinct().limit(MAX_LOST_HOMES).toList()) {
       dropped += database.transaction(sql -> Leftovers.drop(sql, home));
     }
     if (dropped > 0) {
-      LOG.log(INFO, "dropped " + dropped + " rows whose boards and homes are both gone");
+      LOG.log(
+          INFO, "dropped " + dropped + " rows whose boards are gone, and that no home can take");
     } else if (!topics.isEmpty())
       LOG.log(WARNING, "rows wait: " + topics.getFirst() + ": " + STRAY);
   }
 
-  private Duration redial() throws SQLException {
+  private Duration redial() throws SQLException, InterruptedException {
     database.redial();
     return Heartbeat.EVERY;
   }
@@ -206,6 +211,6 @@ public final class OutboxPoller {
 
   private Backlog backlogOf(String topic) {
     var home = homes.get(homeOf(topic));
-    return home == null || topic.length() > Rows.TOPIC_MAX_CHARS ? strays : home.backlog;
+    return home == null || Permits.isMalformed(topic) ? strays : home.backlog;
   }
 }

@@ -4,26 +4,35 @@ import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import java.text.ParseException;
 import java.util.List;
+import java.util.Map;
 import lantern.base.access.Grant;
 import lantern.base.topic.Topic;
 
 /**
  * Foresees which topics Lantern will refuse, from their names and the relay's own token. A refusal
- * fails its whole request, so such topics are kept apart. They are still sent: Lantern decides.
+ * fails its whole request, so such topics are kept apart. Those that are well formed are still
+ * sent: Lantern decides.
  */
 public final class Permits {
-  private record Read(String token, Grant grant) {}
+  private record Read(String token, Grant grant, double eventsPerSecond) {}
 
-  private volatile Read last = new Read("", Grant.EVERYTHING);
+  private volatile Read last = unlimited("");
+
+  final TokenPace pace = new TokenPace(this::eventsPerSecond);
 
   /** Notes the token that is in use, and returns it. */
   public String noting(String token) {
-    if (!token.equals(last.token())) last = new Read(token, grantOf(token.strip()));
+    if (!token.equals(last.token())) last = read(token);
     return token;
   }
 
+  /** No token may publish to such a name, or subscribe to it. */
+  static boolean isMalformed(String topic) {
+    return Topic.parse(topic).map(Topic::isHidden).orElse(true);
+  }
+
   boolean cover(String topic) {
-    return Topic.parse(topic).filter(last.grant()::mayPublish).isPresent();
+    return !isMalformed(topic) && Topic.parse(topic).filter(last.grant()::mayPublish).isPresent();
   }
 
   /** To name a writer takes the reset grant too. */
@@ -36,22 +45,38 @@ public final class Permits {
     return last.grant();
   }
 
+  /** The token's limit, or infinity. */
+  double eventsPerSecond() {
+    return last.eventsPerSecond();
+  }
+
   /** A token that cannot be read sets no topic apart from the others. */
-  private static Grant grantOf(String token) {
+  private static Read read(String token) {
     try {
-      var claims = JWSObject.parse(token).getPayload().toJSONObject();
+      var claims = JWSObject.parse(token.strip()).getPayload().toJSONObject();
       var own = claims == null ? null : JSONObjectUtils.getJSONObject(claims, "lantern");
-      if (own == null || own.get("publish") == null) return Grant.EVERYTHING;
+      if (own == null || own.get("publish") == null) return unlimited(token);
       var reset = JSONObjectUtils.getStringList(own, "reset");
-      return new Grant(
-          List.of(),
-          JSONObjectUtils.getStringList(own, "publish"),
-          reset == null ? List.of() : reset,
-          false,
-          0);
+      var grant =
+          new Grant(
+              List.of(),
+              JSONObjectUtils.getStringList(own, "publish"),
+              reset == null ? List.of() : reset,
+              false,
+              0);
+      double rate =
+          own.get("limits") instanceof Map<?, ?> limits
+                  && limits.get("events_per_s") instanceof Number limit
+              ? Math.max(1, limit.doubleValue())
+              : Double.POSITIVE_INFINITY;
+      return new Read(token, grant, rate);
     } catch (ParseException | RuntimeException e) {
       // The library throws unchecked exceptions for some malformed headers.
-      return Grant.EVERYTHING;
+      return unlimited(token);
     }
+  }
+
+  private static Read unlimited(String token) {
+    return new Read(token, Grant.EVERYTHING, Double.POSITIVE_INFINITY);
   }
 }

@@ -16,12 +16,16 @@ import org.jspecify.annotations.Nullable;
 final class Pulse {
   private static final System.Logger LOG = System.getLogger(Pulse.class.getName());
 
-  /** One call may be missed. Gives the table's full name. */
+  /**
+   * The first row turns the check on, and any may hold the latest call. One call may be missed.
+   * Gives the table's full name.
+   */
   private static final String SILENT =
       """
       select format('%s.%I', relnamespace::regnamespace, relname)
       from lantern_generations join pg_class on pg_class.oid = lantern_generations.tableoid
-      where home = '/pulse' and abs(extract(epoch from clock_timestamp() - written_at)) > 7""";
+      where home = '/pulse' and not exists (select from lantern_generations
+        where starts_with(home, '/pulse') and abs(extract(epoch from clock_timestamp() - written_at)) <= 7)""";
 
   private static final String TROUBLE =
       "no backend has called lantern_pulse() for 7 s, so pages say lagging. If the application has"

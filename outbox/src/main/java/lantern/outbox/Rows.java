@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * so all but {@link #scanAll} go by index to the rows that they want.
  */
 final class Rows {
-  /** Scans give one more character than this at most, so that a name's size is bounded too. */
-  static final int TOPIC_MAX_CHARS = 255;
-
   private static final int READ_MAX_ROWS = 4_000;
   private static final int FIRST_FETCH_ROWS = 16;
   private static final int SCAN_FETCH_ROWS = 2_000;
@@ -41,7 +38,7 @@ final class Rows {
 
   private Rows() {}
 
-  /** Gives each board that has rows, and its lowest number. */
+  /** Gives each board that has rows, and its lowest number. A name is cut once it is too long. */
   static void scanAll(Sql sql, ObjLongConsumer<String> waiting) throws SQLException {
     sql.execute(
         """

@@ -54,6 +54,19 @@ final class Schema {
             with ordinality path (name, place), pg_class
           where relname = wanted and relnamespace::regnamespace::text = path.name order by place limit 1)""";
 
+  /**
+   * New parts go into the first schema on the path, which may be one with the role's name, where no
+   * backend looks. So that of {@code boards} goes first, unless the parts are already elsewhere.
+   */
+  private static final String BESIDE_BOARDS =
+      """
+      select set_config('search_path', relnamespace::regnamespace || ', ' || current_setting('search_path'), true)
+      from pg_class boards where oid = 'boards'::regclass and has_schema_privilege(relnamespace, 'create')
+        and relnamespace::regnamespace::text <> quote_ident(current_schema())
+        and relnamespace = (select relnamespace from pg_class where oid = 'outbox'::regclass)
+        and not exists (
+          select from pg_proc where oid = to_regproc('lantern_tables') and pronamespace <> boards.relnamespace)""";
+
   private static final String MISSING_TRIGGERS =
       """
       select format('%s needs the trigger %s, enabled always', part::regclass, watcher)
@@ -90,6 +103,7 @@ final class Schema {
     checkTables(sql);
     if (!sql.holds(WHOLE)) throw new SQLException("boards or outbox has no primary key yet");
     sql.execute("select set_config('lantern.misled', array(%s)::text, true)".formatted(MISLED));
+    sql.execute(BESIDE_BOARDS);
     sql.execute(script);
     return prove(sql, name);
   }

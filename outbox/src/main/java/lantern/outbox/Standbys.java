@@ -55,15 +55,14 @@ final class Standbys {
   private long lookedAtNanos;
 
   void look(Database database, String identity) throws SQLException {
-    if (isRefused) return;
     try {
       database.change(
           sql -> {
             long rows = sql.query(ROWS_WRITTEN, row -> row.getLong(1)).getFirst();
-            note(identity, sql.texts(STREAMS), rows, System.nanoTime());
+            note(identity, isRefused ? List.of() : sql.texts(STREAMS), rows, System.nanoTime());
           });
     } catch (SQLException e) {
-      if (!NO_RIGHT.equals(e.getSQLState())) throw e;
+      if (isRefused || !NO_RIGHT.equals(e.getSQLState())) throw e;
       isRefused = true;
       LOG.log(WARNING, "cannot watch for a promoted standby: " + e.getMessage());
     }
@@ -82,6 +81,10 @@ final class Standbys {
     this.identity = identity;
     this.streams = streams;
     this.rowsWritten = rowsWritten;
+  }
+
+  synchronized Duration sinceLastEdit() {
+    return Duration.ofNanos(lookedAtNanos - editedAtNanos);
   }
 
   /**

@@ -120,7 +120,11 @@ public final class Topic {
   }
 
   public LaneId lane(Topology topology) {
-    return new LaneId(home, (int) ((digestLow >>> 32) % topology.laneCounts().of(home)));
+    return new LaneId(home, laneAmong(topology.laneCounts().of(home)));
+  }
+
+  public int laneAmong(int lanes) {
+    return (int) ((digestLow >>> 32) % lanes);
   }
 
   public long digestHigh() {

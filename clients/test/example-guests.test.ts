@@ -1,4 +1,4 @@
-// Bugs of the example app that are still open.
+// What the example app shows beside its cards stays true through moves, restarts and cuts.
 
 import { equal } from 'node:assert/strict';
 import { test } from 'node:test';
@@ -20,9 +20,7 @@ async function namesItsOwnGuest(page: Page, timeout?: number) {
   await page.getByText(`The newest guest is ${user}.`).waitFor({ timeout });
 }
 
-test('a card that was clicked loses its outline once the pointer is elsewhere', {
-  todo: 'known bug example-keeps-an-outline',
-}, async (t) => {
+test('a card that was clicked loses its outline once the pointer is elsewhere', async (t) => {
   const { browser, site } = await startExample(t, ['lisbon'], 1);
   const [one, two] = [await browser.newPage(), await browser.newPage()];
   for (const page of [one, two]) await page.goto(site);
@@ -36,9 +34,7 @@ test('a card that was clicked loses its outline once the pointer is elsewhere', 
   await outline.waitFor({ state: 'detached', timeout: 5_000 });
 });
 
-test('a restart of its server tells no guest that they were removed', {
-  todo: 'known bug example-claims-a-removal',
-}, async (t) => {
+test('a restart of its server tells no guest that they were removed', async (t) => {
   const { browser, site, restartServer } = await startExample(t, ['lisbon'], 1);
   const page = await browser.newPage();
   await page.clock.install();
@@ -50,9 +46,7 @@ test('a restart of its server tells no guest that they were removed', {
   equal(await page.getByText('You were removed').count(), 0);
 });
 
-test('a guest who came during a long cut is named as the newest after it', {
-  todo: 'known bug example-names-an-older-guest',
-}, async (t) => {
+test('a guest who came during a long cut is named as the newest after it', async (t) => {
   const { cluster, browser, site, restartServer } = await startExample(t, ['lisbon', 'sydney'], 1);
   const server = await restartServer(LEAPING_CLOCK);
   const [older, newer] = [await browser.newPage(), await browser.newPage()];
