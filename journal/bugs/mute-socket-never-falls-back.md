@@ -10,4 +10,4 @@
 
 **Tests.** `fallback.test.ts`. "an outage moves nobody to event streams" in `connection.test.ts` let a silent socket pass the check, which was the bug, so its sockets now answer.
 
-**Cost.** A check takes up to four small requests in place of one, and comes every 5 to 15 s during an outage.
+**Cost.** A check takes up to four small requests in place of one, and comes every 4 to 10 s during an outage.

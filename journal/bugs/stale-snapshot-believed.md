@@ -57,3 +57,11 @@ A topic's mark already held the position at which its epoch starts. Two more mar
 **A slip.** A gateway's head at first left the new field out when it had no value. `UpgradeTest` then had a later release's field read in its place, and the viewers' check caught the false claim.
 
 **Not the same kind.** A page that witnesses a rollback says `live` until its seal has been judged. No snapshot is involved. To wait for the verdict would keep pages from `live` whenever a desk is slow or full.
+
+## With no cursor, on a client that saw the loss
+
+**Fix.** One load cannot tell a stale `{seq: 5}` from a fresh one, but a later load can. A client now notes when any of its boards meets a new epoch. For the next hour, its boards whose snapshots are bare numbers load again: after 30 s, 2 minutes, and then every 8 to 11. The marked test passes.
+
+**What is left.** Such a page is `live` and wrong until the first look after its cache has expired. A client that opened after the loss has no reason to look at all, and has a marked test of its own. To look again on every page would cost every application with bare numbers those loads, for ever.
+
+**Cost.** About eight more loads for each such page, after each new epoch.

@@ -54,6 +54,8 @@ export interface FollowerHost {
   quietSince(topic: string): string | undefined;
   /** A topic that is being read, with the last event that its stream has brought. */
   reading(topic: string): { readonly lastEvent: LanternEvent | undefined } | undefined;
+  /** When any of the client's boards last saw a new epoch begin, on the steady clock. */
+  newEpochAtMs: number;
   report(error: LanternError): void;
   forget(follower: Follower): void;
 }
@@ -66,9 +68,11 @@ const CROWD_MS = 10_000;
 const RECHECK_AFTER_MS = 1_000;
 /** A load takes events that are in doubt off the page, so a standby is given time to get them. */
 const RECHECK_NEW_BOARD_AFTER_MS = 5_000;
-/** How old a snapshot of a quiet database gets before it is loaded again: at first, and in the end. */
+/** How old a snapshot that nothing vouches for gets before it is loaded again: at first, and in the end. */
 const FIRST_LOOK_MS = 30_000;
 const RAREST_LOOK_MS = 480_000;
+/** How long after a new epoch a cache may still serve snapshots of the old one. */
+const CACHE_MS = 3_600_000;
 const LONGEST_REFUSED_MS = 60_000;
 /** A misspelt home is unknown everywhere, and each move interrupts the connection's other topics. */
 const MAX_MOVES = 3;
@@ -186,6 +190,7 @@ export class Follower {
     const quietSince = this.#host.quietSince(this.#topic);
     const step = this.#leave();
     const askedAt = now();
+    this.#noteEpoch(latest);
     this.#isForbidden = false;
     try {
       const snapshot = await this.#loader.load(latest, () => step === this.#step);
@@ -264,11 +269,15 @@ export class Follower {
         changed();
       },
       onReset: (reset) => {
+        this.#noteEpoch(reset);
         if (generation && reset.cursor === latest.cursor) this.#markUnreached(latest, generation);
         this.#reset(reset, reconnectMs(this.#failures++) + (reset.waitMs ?? 0));
       },
       onError: this.#refused,
     });
+    if (snapshot.isBare && seq > 0 && steadyMs() - this.#host.newEpochAtMs < CACHE_MS) {
+      this.#lookAgain(this.#lookAfterMs);
+    }
     if (!generation) return;
     this.#heartbeats = new Heartbeats(this.#topic, generation, askedAt, this.#host, {
       changed,
@@ -277,21 +286,26 @@ export class Follower {
         if (newGeneration) this.#reset({ ...latest, reason: 'new_generation' }, waitMs);
         else this.#startOver(waitMs);
       },
-      quiet: () => this.#lookAgain(),
+      quiet: () => {
+        if (steadyMs() - this.#loadedAtMs >= this.#lookAfterMs) this.#lookAgain(0);
+      },
       refused: this.#refused,
     });
   }
 
-  /** Only its backend can tell a page that the application has moved to another database. */
-  #lookAgain(): void {
-    if (this.#lookTimer || steadyMs() - this.#loadedAtMs < this.#lookAfterMs) return;
-    this.#lookTimer = setTimeout(
-      () => {
-        this.#lookAfterMs = Math.min(4 * this.#lookAfterMs, RAREST_LOOK_MS);
-        this.#startOver(0);
-      },
-      (Math.random() * this.#lookAfterMs) / 3,
-    );
+  #noteEpoch(position: Position): void {
+    if (this.cursor === undefined || this.cursor.startsWith(`${epochOf(position)}-`)) return;
+    this.#host.newEpochAtMs = steadyMs();
+    this.#lookAfterMs = FIRST_LOOK_MS;
+  }
+
+  /** Only a later snapshot can show that this one was stale, or that its database has been left. */
+  #lookAgain(soonestMs: number): void {
+    const look = () => {
+      this.#lookAfterMs = Math.min(4 * this.#lookAfterMs, RAREST_LOOK_MS);
+      this.#startOver(0);
+    };
+    this.#lookTimer ??= setTimeout(look, soonestMs + (Math.random() * this.#lookAfterMs) / 3);
   }
 
   /** A standby or a cache is slow to get a new board, so its events are shown, but not as `live`. */

@@ -93,6 +93,7 @@ export class Lantern {
       delayMs: (topic) => this.#delayMs(homeOf(topic)),
       quietSince: (topic) => this.#channels.get(topic)?.quietSince,
       reading: (topic) => this.#channels.get(topic),
+      newEpochAtMs: Number.NEGATIVE_INFINITY,
       forget: (follower) => this.#followers.delete(follower),
       report: this.#report,
     };

@@ -24,6 +24,8 @@ export interface Checked {
   readonly seq: number;
   readonly cursor?: string;
   readonly generation?: Generation;
+  /** Its backend gave a number, and nothing that tells of which epoch. */
+  readonly isBare?: boolean;
   readonly checksum?: string | null;
 }
 
@@ -107,7 +109,7 @@ export function check(loaded: Loaded): Checked {
     throw new TypeError(`its seq must be a whole number, not ${JSON.stringify(seq)}`);
   }
   return generation === undefined
-    ? { seq, cursor, checksum }
+    ? { seq, cursor, checksum, isBare: !cursor }
     : { seq, checksum, generation: parseGeneration(generation) };
 }
 

@@ -1,6 +1,6 @@
-// Bugs of `follow` that are still open.
+// Snapshots whose numbers cannot tell `follow` whether they are current.
 
-import { deepEqual, equal } from 'node:assert/strict';
+import { deepEqual, equal, ok } from 'node:assert/strict';
 import { test } from 'node:test';
 import type { Lantern, Snapshot } from '../src/index.ts';
 import { served } from './fake-replica.ts';
@@ -32,9 +32,7 @@ test("a quiet board with no outbox is live again after an operator's reset", {
   equal(page.state, 'live');
 });
 
-test('no page stays live on a cached snapshot of a lost history that has no cursor', {
-  todo: 'known bug stale-snapshot-believed',
-}, async (t) => {
+test('no page stays live on a cached snapshot of a lost history that has no cursor', async (t) => {
   const { lantern, replica, run, runUntil } = served(t, 'passed');
   const cache = { text: 'lost', seq: 5 };
   replica.topic(TOPIC).head = 5;
@@ -52,4 +50,31 @@ test('no page stays live on a cached snapshot of a lost history that has no curs
     [early, late].filter(({ state, text }) => state === 'live' && text !== 'current'),
     [],
   );
+});
+
+test('nor does a page that opened after the loss, on a client of its own', {
+  todo: 'known bug stale-snapshot-believed',
+}, async (t) => {
+  const { lantern, replica, run } = served(t, 'passed');
+  const cache = { text: 'lost', seq: 5 };
+  replica.topic(TOPIC).head = 5;
+  const page = open(lantern, () => cache);
+  await run(5_000);
+  cache.text = 'current';
+  await run(120_000);
+  ok(page.state !== 'live' || page.text === 'current');
+});
+
+test("a cached snapshot from before the backend's own reset is never believed", async (t) => {
+  const { lantern, replica, run, runUntil } = served(t, 'passed');
+  const cache = { text: 'before', seq: 1, cursor: 'e-1' };
+  replica.publish(TOPIC);
+  const page = open(lantern, () => cache);
+  await runUntil('it is live', () => page.state === 'live');
+  replica.reset(TOPIC, 2, 'requested');
+  await run(60_000);
+  equal(page.state, 'catching_up');
+  Object.assign(cache, { text: 'after', seq: 2, cursor: 'e-2' });
+  await runUntil('it is live again', () => page.state === 'live');
+  equal(page.text, 'after');
 });

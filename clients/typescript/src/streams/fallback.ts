@@ -14,11 +14,12 @@ const FAILURES_BEFORE_CHECK = 3;
 /** A third timeout would take another 20 s. */
 const TIMEOUTS_BEFORE_CHECK = 2;
 const CHECK_EVERY_MS = 30_000;
-const CHECK_IN_OUTAGE_MS = 10_000;
+const CHECK_IN_OUTAGE_MS = 7_000;
 const CHECK_TIMEOUT_MS = 10_000;
 const READY_TIMEOUT_MS = 3_000;
 /** After an outage, Firefox holds each new socket back for up to a minute. */
 const HELD_MS = 70_000;
+const PERHAPS_HELD_MS = 3_000;
 const REPLICAS_CODES = [CLOSE_BUSY, CLOSE_RESTARTING, CLOSE_TOO_LARGE, CLOSE_UNAUTHORIZED];
 
 type Verdict = 'passed' | 'perhaps_held' | 'blocked';
@@ -97,7 +98,7 @@ export class Fallback {
     };
     if (!(await isUp())) return;
     const answer = this.#dial(url, mayBeHeld ? HELD_MS : CHECK_TIMEOUT_MS);
-    if (mayBeHeld && (await within(CHECK_TIMEOUT_MS, answer)) === undefined && isWanted()) {
+    if (mayBeHeld && (await within(PERHAPS_HELD_MS, answer)) === undefined && isWanted()) {
       this.#decide('perhaps_held');
     }
     if (await answer) {
