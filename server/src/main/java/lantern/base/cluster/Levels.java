@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +54,7 @@ public final class Levels {
   private volatile FeatureLevel floor;
   private volatile FeatureLevel inForce = FeatureLevel.BASE;
   private volatile @Nullable Older older;
-  private final Set<FeatureLevel> heardReleases = new CopyOnWriteArraySet<>();
+  private volatile FeatureLevel oldestHeard = FeatureLevel.NEWEST;
 
   public Levels(Release release, Folder folder) {
     this.release = release;
@@ -100,7 +98,7 @@ public final class Levels {
    */
   public boolean admits(ReplicaId peer, FeatureLevel theirs, long nowNanos) {
     if (theirs.isBelow(floor)) return false;
-    heardReleases.add(theirs);
+    if (theirs.isBelow(oldestHeard)) oldestHeard = theirs;
     if (theirs.isBelow(release.newest)
         && !(older instanceof Older last && nowNanos - last.heardAtNanos < NOTE_EVERY_NANOS)) {
       older = new Older(peer, nowNanos);
@@ -115,7 +113,7 @@ public final class Levels {
 
   /** Whether a peer whose release lacks this level has ever been admitted. */
   public boolean hasHeardOneWithout(FeatureLevel level) {
-    return heardReleases.stream().anyMatch(it -> it.isBelow(level));
+    return oldestHeard.isBelow(level);
   }
 
   /** After this, the process cannot go back to a release that lacks the level. */
