@@ -7,6 +7,7 @@ import WebSocket from 'ws';
 import { Cluster, until } from './cluster.ts';
 import { RawSocket, runExample, tokenOf } from './people.ts';
 import { render } from './react.ts';
+import { launchChromium, serveSite } from './web.ts';
 
 let cluster: Cluster;
 
@@ -127,9 +128,7 @@ test("the guide's page and script see each other", async (t) => {
   await page.locator('.live[title="1 here"]').waitFor();
 });
 
-test('usePresence clears a state that goes back to undefined', {
-  todo: 'known bug cleared-state-stays-on-roster',
-}, async (t) => {
+test('usePresence clears a state that goes back to undefined', async (t) => {
   const { page, shows } = await render(
     t,
     cluster,
@@ -145,4 +144,47 @@ test('usePresence clears a state that goes back to undefined', {
   await shows('card 7');
   await page.getByText('Clear').click();
   await page.getByText('card null').waitFor({ timeout: 10_000 });
+});
+
+test('a page in the back/forward cache leaves, and comes back with no gap', async (t) => {
+  const topic = 'lisbon/acme/cached';
+  const [address = ''] = cluster.addresses('lisbon');
+  const token = tokenOf(
+    cluster,
+    { presence: ['*'], subscribe: ['*'], publish: ['*'] },
+    { sub: 'ada' },
+  );
+  // Playwright loses sight of a restored page, so the page reports to its site.
+  const notes: string[] = [];
+  const site = await serveSite(t, {
+    '/': () => `<a href="/away">Away</a><script type="module">
+      import { Lantern } from '${address}/v1/client.js';
+      let told = Promise.resolve();
+      const note = (text) => void (told = told.then(() => fetch('/note?text=' + text)).then((it) => it.text()));
+      const lantern = new Lantern({ addresses: ['${address}'], token: '${token}' });
+      lantern.join('${topic}', { state: 0, onRoster() {} });
+      lantern.subscribe('${topic}', { cursor: '0', onEvent: ({ data }) => note(data), onReset: () => note('reset') });
+      addEventListener('pageshow', ({ persisted }) => persisted && note('restored'));
+    </script>`,
+    '/note': (query) => `${notes.push(`${query.get('text')}`)}`,
+    '/away': () => '<button onclick="history.back()">Back</button>',
+  });
+  const browser = await launchChromium(t, { ignoreDefaultArgs: ['--disable-back-forward-cache'] });
+  const page = await browser.newPage();
+  const publisher = new Publisher({ addresses: [address], token });
+  const ben = enter(t, address, 'ben', topic);
+  const benSees = (text: string) => until(text, () => ben.shows() === text);
+  await page.goto(site);
+  await publisher.publish(topic, 1);
+  await until('the first event', () => notes.length === 1);
+  await benSees('live ada:0,ben:0');
+
+  await page.getByText('Away').click();
+  await benSees('live ben:0');
+  await publisher.publish(topic, 2);
+  await page.getByText('Back').click({ noWaitAfter: true });
+  await benSees('live ada:0,ben:0');
+  await publisher.publish(topic, 3);
+  await until('the last event', () => notes.includes('3'));
+  deepEqual(notes, ['1', 'restored', '2', '3']);
 });

@@ -6,14 +6,14 @@ import type { AddressInfo } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import type { TestContext } from 'node:test';
-import { chromium } from 'playwright-core';
+import { chromium, type LaunchOptions } from 'playwright-core';
 import { end } from './cluster.ts';
 
 /** The Chromium named by `CHROMIUM`, or else the one on the PATH. */
-export async function launchChromium(t: TestContext) {
+export async function launchChromium(t: TestContext, options: LaunchOptions = {}) {
   const executablePath =
     process.env.CHROMIUM ?? execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim();
-  const browser = await chromium.launch({ executablePath });
+  const browser = await chromium.launch({ ...options, executablePath });
   t.after(() => browser.close());
   return browser;
 }

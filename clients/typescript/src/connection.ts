@@ -36,6 +36,8 @@ export interface ConnectionOptions {
 interface Listener {
   /** A new socket takes requests. They follow its token without waiting for the answer to that. */
   opened(): void;
+  /** The page or the client is going, and this is the last chance to send anything. */
+  leaving(): void;
   state(state: ConnectionState): void;
   frame(frame: Frame, text: string): void;
   /** The lease has run out, is still out, or is back. */
@@ -76,6 +78,8 @@ export class Connection {
   #state: ConnectionState = 'connecting';
   #socket: Socket | undefined;
   #isOpen = false;
+  /** The page is in the browser's back/forward cache. */
+  #isCached = false;
   /** This socket has brought a frame. */
   #isHeard = false;
   /** The newest, which the socket has been sent if it is open. */
@@ -118,6 +122,10 @@ export class Connection {
       signal,
     });
     globalThis.document?.addEventListener('freeze', () => this.lease.revoke(), { signal });
+    globalThis.addEventListener?.('pagehide', ({ persisted }) => this.#pageLeft(persisted), {
+      signal,
+    });
+    globalThis.addEventListener?.('pageshow', () => this.#pageShown(), { signal });
     void this.#open();
   }
 
@@ -172,6 +180,7 @@ export class Connection {
   }
 
   close(): void {
+    this.#listener.leaving();
     this.#abandonSocket(CLOSE_FOR_GOOD);
     clearTimeout(this.#retryTimer);
     this.#page.abort();
@@ -188,7 +197,7 @@ export class Connection {
     this.#retryTimer = undefined;
     try {
       const token = await this.#tokens.get();
-      if (this.#state === 'closed') return;
+      if (this.#state === 'closed' || this.#isCached || this.#socket) return;
       this.#heartbeatS = this.#wantedHeartbeatS();
       const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1`;
       this.#attach(this.#fallback.isBlocked ? this.#streams(token) : new this.#Socket(url), token);
@@ -323,6 +332,24 @@ export class Connection {
     this.#adjustHeartbeat();
     this.lease.review();
     this.#listener.shownOrHidden();
+  }
+
+  /** A browser keeps a cached page's socket open, and answers its pings, for many minutes. */
+  #pageLeft(isCached: boolean): void {
+    this.#listener.leaving();
+    if (!isCached) return;
+    this.#isCached = true;
+    this.#abandonSocket(CLOSE_FOR_GOOD);
+    clearTimeout(this.#retryTimer);
+    this.#retryTimer = undefined;
+    this.#enter('connecting');
+  }
+
+  #pageShown(): void {
+    if (!this.#isCached) return;
+    this.#isCached = false;
+    this.#failures = 0;
+    void this.#open();
   }
 
   /** The socket is most likely dead, and would not say so. */

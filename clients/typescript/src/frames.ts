@@ -8,7 +8,7 @@ export type Request =
   | { type: 'subscribe'; topic: string; cursor?: string; last?: number }
   | { type: 'watch'; topic: string; cursor?: string; every_ms: number }
   | { type: 'join'; topic: string; id: string; state: unknown }
-  | { type: 'leave'; topic: string }
+  | { type: 'leave'; topic: string; id: string }
   | { type: 'unsubscribe'; topic: string };
 
 export type EventFrame = { type: 'event'; topic: string; seq: number; data: unknown };

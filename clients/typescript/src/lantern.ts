@@ -63,6 +63,7 @@ export class Lantern {
     Addresses.byHome(options.homes, 'ws', ''); // A bad address throws now, and not on first use.
     const connection = new Connection(options, {
       opened: () => this.#startAfresh(),
+      leaving: () => this.#rooms.sayGoodbye(),
       state: (state) => this.#entered(state),
       frame: (frame, text) => this.#receive(frame, text),
       lease: () => {

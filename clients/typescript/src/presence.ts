@@ -55,6 +55,8 @@ export class Rooms {
   readonly #id = Math.random().toString(36).slice(2, 10);
   readonly #host: RoomHost;
   readonly #left: (topic: string) => void;
+  /** The rooms that it has left with no socket to say so on. */
+  readonly #untold = new Set<string>();
   #hasOpened = false;
 
   constructor(host: RoomHost, left: (topic: string) => void) {
@@ -65,7 +67,10 @@ export class Rooms {
   join(topic: string, options: JoinOptions): Membership {
     if (!options.onRoster) throw new TypeError('join needs onRoster');
     const state = options.state === undefined ? undefined : jsonOf(options.state);
-    const forget = () => this.byTopic.delete(topic) && this.#left(topic);
+    const forget = (mayBeListed: boolean) => {
+      if (mayBeListed) this.#sayItHasLeft(topic);
+      if (this.byTopic.delete(topic)) this.#left(topic);
+    };
     const room = this.byTopic.get(topic) ?? new Room(topic, this.#id, this.#host, forget);
     this.byTopic.set(topic, room);
     const guest: Guest = { options, state: 'connecting' };
@@ -81,11 +86,26 @@ export class Rooms {
   restart(): void {
     const waitMs = this.#hasOpened ? Math.random() * REJOIN_WITHIN_MS : 0;
     this.#hasOpened ||= this.#host.connection.isOpen;
+    for (const topic of [...this.#untold]) this.#sayItHasLeft(topic);
     for (const room of this.byTopic.values()) room.restart(waitMs);
+  }
+
+  /** The socket is about to close on purpose. That leaves only the rooms that it has joined. */
+  sayGoodbye(): void {
+    this.#hasOpened = false;
+    for (const [topic, room] of this.byTopic) if (room.awaitsRejoin) this.#sayItHasLeft(topic);
   }
 
   settle(): void {
     for (const room of this.byTopic.values()) room.settle();
+  }
+
+  /** With the tab's id, since it may have joined only on an earlier socket. */
+  #sayItHasLeft(topic: string): void {
+    const { connection } = this.#host;
+    connection.send({ type: 'leave', topic, id: this.#id });
+    if (connection.isOpen) this.#untold.delete(topic);
+    else this.#untold.add(topic);
   }
 }
 
@@ -99,7 +119,7 @@ class Room {
   readonly #topic: string;
   readonly #id: string;
   readonly #host: RoomHost;
-  readonly #forget: () => void;
+  readonly #forget: (mayBeListed: boolean) => void;
   readonly #guests = new Set<Guest>();
   #json = 'null';
   /** The state that this socket was last sent, unless it was refused. */
@@ -109,13 +129,19 @@ class Room {
   /** Nothing is sent while it runs. */
   #pause: ReturnType<typeof setTimeout> | undefined;
   #isForbidden = false;
+  #hasEverJoined = false;
+  #hasReportedLimit = false;
   #failures = 0;
 
-  constructor(topic: string, id: string, host: RoomHost, forget: () => void) {
+  constructor(topic: string, id: string, host: RoomHost, forget: (mayBeListed: boolean) => void) {
     this.#topic = topic;
     this.#id = id;
     this.#host = host;
     this.#forget = forget;
+  }
+
+  get awaitsRejoin(): boolean {
+    return this.#hasEverJoined && this.#sentJson === undefined;
   }
 
   add(guest: Guest, json = this.#json): void {
@@ -129,8 +155,7 @@ class Room {
   remove(guest: Guest): void {
     if (!this.#guests.delete(guest) || this.#guests.size > 0) return;
     clearTimeout(this.#pause);
-    this.#host.connection.send({ type: 'leave', topic: this.#topic });
-    this.#forget();
+    this.#forget(this.#hasEverJoined);
   }
 
   setState(guest: Guest, json: string): void {
@@ -153,15 +178,21 @@ class Room {
   }
 
   receive({ count, members }: Roster): void {
-    if (this.#sentJson === undefined) return;
+    // A join that followed a refused one may have been taken, and its roster comes only once.
+    if (!this.#hasEverJoined || this.#isForbidden) return;
     this.#roster = members ? { count, members } : { count };
     this.#failures = 0;
+    this.#hasReportedLimit = false;
     this.settle();
   }
 
   refused(error: LanternError): void {
     if (PASSING_ERRORS.has(error.code)) {
       this.restart(STATE_EVERY_MS + reconnectMs(this.#failures++));
+      if (error.limit && !this.#hasReportedLimit) {
+        this.#hasReportedLimit = true;
+        this.#host.report(error);
+      }
       this.settle();
       return;
     }
@@ -203,6 +234,7 @@ class Room {
     if (this.#pause !== undefined || this.#isForbidden || !connection.isOpen) return;
     if (this.#json === this.#sentJson) return;
     this.#sentJson = this.#json;
+    this.#hasEverJoined = true;
     const state = JSON.parse(this.#json);
     connection.send({ type: 'join', topic: this.#topic, id: this.#id, state });
     this.#sendAfter(STATE_EVERY_MS);

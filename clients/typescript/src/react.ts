@@ -172,7 +172,7 @@ export function usePresence<State = unknown, Info = unknown>(
   state?: State,
 ): PresenceView<State, Info> {
   const latest = useLatest(state);
-  const membership = useRef<Membership<State>>(undefined);
+  const membership = useRef<Membership<State | undefined>>(undefined);
   const opening: PresenceView<State, Info> = { ...NOBODY, status: 'connecting' };
   const shown = useOwned([lantern, topic], { ...opening, ...signedOut(lantern) }, (show) => {
     if (!lantern || lantern.state === 'closed') return;
@@ -191,9 +191,12 @@ export function usePresence<State = unknown, Info = unknown>(
     membership.current = joined;
     return { close: joined.leave };
   });
+  // A hook that never had a state leaves the room's to the others that share it.
+  const hasHadState = useRef(false);
   // biome-ignore lint/correctness/useExhaustiveDependencies: an equal state need not be sent.
   useEffect(() => {
-    if (state !== undefined) membership.current?.setState(state);
+    hasHadState.current ||= state !== undefined;
+    if (hasHadState.current) membership.current?.setState(state);
   }, [JSON.stringify(state)]);
   return shown;
 }

@@ -16,9 +16,7 @@ async function joining(t: TestContext) {
   return { ...staged, room, socket };
 }
 
-test('a page that goes into the back/forward cache leaves its rooms', {
-  todo: 'known bug left-page-stays-on-roster',
-}, async (t) => {
+test('a page that goes into the back/forward cache leaves its rooms', async (t) => {
   const page = fakePage(t);
   const { socket, pass } = await joining(t);
   page.dispatchEvent(Object.assign(new Event('pagehide'), { persisted: true }));
@@ -31,9 +29,7 @@ test('a page that goes into the back/forward cache leaves its rooms', {
   );
 });
 
-test('a leave just after a reconnect says which tab has left', {
-  todo: 'known bug leave-after-reconnect-is-lost',
-}, async (t) => {
+test('a leave just after a reconnect says which tab has left', async (t) => {
   const { room, socket, accepted, pass } = await joining(t);
   socket.hangUp();
   const next = await accepted();
@@ -48,11 +44,27 @@ test('a leave just after a reconnect says which tab has left', {
   );
 });
 
-test("a join past the token's limit is reported", {
-  todo: 'known bug join-past-limit-is-silent',
-}, async (t) => {
+test("a join past the token's limit is reported", async (t) => {
   const { socket, seen, pass } = await joining(t);
   socket.say({ ...refusal('overloaded'), request: 'join', limit: 'token' });
   await pass();
   deepEqual(seen, ['overloaded']);
+});
+
+test('a leave with no socket is sent on the next', async (t) => {
+  const { room, socket, accepted, pass } = await joining(t);
+  socket.hangUp();
+  await pass();
+  room.leave();
+  const next = await accepted();
+  await pass(6000);
+  deepEqual(next.requests(), [{ type: 'leave', topic: TOPIC, id: room.id }]);
+});
+
+test('a client that closes before it has joined again says which tab has left', async (t) => {
+  const { lantern, room, socket, accepted } = await joining(t);
+  socket.hangUp();
+  const next = await accepted();
+  lantern.close();
+  ok(next.requests().some(({ id }) => id === room.id));
 });
