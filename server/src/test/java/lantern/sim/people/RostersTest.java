@@ -103,6 +103,14 @@ class RostersTest {
     guests.getFirst().changeState();
     world.time.run(ofSeconds(20).toNanos(), () -> guests.getFirst().count != guests.size());
     gathering.requireRightWithin(Duration.ZERO);
+
+    // Nor does one whose winner has no roster to start from, since that has expired.
+    leader.start();
+    for (int i = 0; i < guests.size(); i++) guests.get(i).moveTo(world.gateways.get(i % 2));
+    world.settle().runFor(ofSeconds(40));
+    world.leaders(Attendee.rosterOf(room).lane(world.topology)).getFirst().kill();
+    world.time.run(ofSeconds(20).toNanos(), () -> !gathering.areRostersRight());
+    gathering.requireRightWithin(Duration.ZERO);
   }
 
   @Test
