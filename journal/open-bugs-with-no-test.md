@@ -22,7 +22,6 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer. Four simulated starts, whose threads waited 150 to 500 ms for about 2 s, refused nothing |
 | Five regions fell far behind on oversold hosts | [Full-scale runs](five-region-runs.md), with no control | No cause was found. `starved-heir-keeps-its-lane` and `slow-hosts-store-nothing` are suspects, and have tests |
 | Two replicas on a drill's folders take publishes | [The fix for the erased third folder](bugs/two-drill-folders-erase-the-real-one.md) leaves it | None has been written yet |
-| A cut-off replica takes repair orders from a token that was just revoked | It follows from the rule for repairs | None has been written yet |
 | Python's first event in `atexit`, and its other classes after the main thread | [The fix for `Publisher`](bugs/python-fails-once-main-has-returned.md) leaves them | Two drafts were not seen to fail for that reason. The first needs Python 3.12 |
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
 | Refusals for a missed window are not counted | One run, on one replica | None has been written yet |

@@ -15,11 +15,11 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
 import lantern.base.identity.TokenId;
-import lantern.edge.revocation.Revocation;
+import lantern.base.revoked.Revocation;
 
 /**
- * A world in which tokens are issued and revoked among cuts and crowded gateways. The first home
- * lasts, the second is restored from older backups, and the third is added and later removed.
+ * A world in which tokens are issued and revoked among cuts and crowded gateways. The second home
+ * is restored from older backups, and the third is added. Then the first or the third is removed.
  */
 final class ChangingHomes {
   private static final int STEPS = 24;
@@ -52,10 +52,11 @@ final class ChangingHomes {
     revoker.recentBytes = world.random.nextBoolean() ? 200 : 1 << 20;
     world.orders.keepGiving();
     homes.subList(0, 2).forEach(world::addGateway);
-    var lasting = world.hosts().stream().filter(it -> !it.region.equals(homes.get(2))).toList();
+    var earliest = world.hosts().stream().filter(it -> !it.region.equals(homes.get(2))).toList();
     var withoutThird = Offboarding.listing(world, homes.subList(0, 2));
-    restart(lasting, withoutThird);
-    world.runUntil("two homes form", () -> lasting.stream().allMatch(it -> it.running().isReady()));
+    restart(earliest, withoutThird);
+    world.runUntil(
+        "two homes form", () -> earliest.stream().allMatch(it -> it.running().isReady()));
     world.runFor(Duration.ofSeconds(5)).author.start(MILLISECONDS.toNanos(500));
     world.in(1).forEach(it -> backups.put(it, it.snapshot()));
     steps(STEPS / 4);
@@ -65,8 +66,7 @@ final class ChangingHomes {
     restart(world.gateways, null);
     steps(STEPS / 4);
 
-    world.hosts().stream().filter(it -> !lasting.contains(it)).forEach(ChangingHomes::stop);
-    restart(lasting, withoutThird);
+    remove(homes.get(world.random.nextBoolean() ? 0 : 2));
     steps(STEPS / 4);
     world.runUntil(
         "every token is served or out",
@@ -80,11 +80,16 @@ final class ChangingHomes {
     if (isWriteOnly) world.restrict(new Residency(Map.of(), Set.of(third)));
     restart(world.machines, null);
     world.addGateway(third);
-    if (!isWriteOnly) return;
-    // It hears no older home, so it voids the tokens from before it has formed.
-    revoker.forgottenSecond = Long.MAX_VALUE;
-    world.runUntil("the third home forms", world.in(third).getFirst().process::isReady);
-    revoker.forgottenSecond = NANOSECONDS.toSeconds(world.time.nowNanos()) + 1;
+  }
+
+  /** As the guide says, the newest home has first copied the revocations. */
+  private void remove(Region home) {
+    world.runFor(Duration.ofSeconds(45));
+    var left = homes.stream().filter(it -> !it.equals(home)).toList();
+    world.hosts().stream().filter(it -> it.region.equals(home)).forEach(ChangingHomes::stop);
+    restart(
+        world.hosts().stream().filter(it -> left.contains(it.region)).toList(),
+        Offboarding.listing(world, left));
   }
 
   private void steps(int count) {

@@ -278,6 +278,7 @@ public final class Judge implements Watcher, AutoCloseable {
         refuse(data);
         world.count("publishes refused");
       }
+      case Outcome.Heads _ -> require(false, "only a question is answered with heads");
       case Outcome.Unknown _ -> world.count("publishes of unknown outcome");
     }
   }

@@ -12,7 +12,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.identity.RevocationKey;
 import lantern.base.identity.RevocationKey.Claim;
 import lantern.base.identity.TokenId;
-import lantern.edge.revocation.Revocation;
+import lantern.base.revoked.Revocation;
 import lantern.storage.index.IndexLimits;
 
 /**

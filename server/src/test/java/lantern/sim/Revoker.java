@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -13,12 +14,12 @@ import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
 import lantern.base.meter.RevocationMeters;
+import lantern.base.revoked.Revocation;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.edge.revocation.RequestPasses;
 import lantern.edge.revocation.RequestPasses.Ruling;
 import lantern.edge.revocation.RequestPasses.Use;
-import lantern.edge.revocation.Revocation;
 import lantern.edge.revocation.Revocations;
 
 /** Revokes a world's tokens, and holds each use of one against the promise. */
@@ -45,7 +46,7 @@ public final class Revoker {
   /** A token that is dated before this second may be older than every home. */
   public long forgottenSecond;
 
-  /** One home never loses its history, so no other may revive a token that has a date. */
+  /** Some home always has every revocation, so no other may revive a token. */
   boolean hasLastingHome;
 
   private final World world;
@@ -58,6 +59,15 @@ public final class Revoker {
 
   public Revoker(World world) {
     this.world = world;
+    turnAuthOn();
+  }
+
+  /** Of each replica, as it starts. */
+  private void turnAuthOn() {
+    world.time.after(MILLISECONDS.toNanos(100), this::turnAuthOn);
+    for (var machine : world.machines) {
+      if (machine.isUp()) machine.process.replica.copyRevocations();
+    }
   }
 
   public TokenHolder hold(TokenId id, List<? extends Host> hosts) {
@@ -177,7 +187,7 @@ public final class Revoker {
       Judge.require(
           !(it.home.equals(home) && it.atNanos < dueNanos && holdsAgainst(it, id)), promise);
     }
-    if (!hasLastingHome || id.issuedAtSeconds() == 0) return;
+    if (!hasLastingHome) return;
     for (Stored it : everywhere) {
       Judge.require(
           !(it.atNanos < dueNanos && voids(it.revocation, id)),
@@ -202,7 +212,8 @@ public final class Revoker {
   private Port open(Program process) {
     var revocations =
         new Revocations(
-            () -> process.topology().homesKeptIn(process.host.region),
+            process.topology(),
+            process.host.region,
             process.topics(),
             process::standing,
             publisherOf(process),

@@ -48,6 +48,15 @@ public record Draft(
     return new Draft(topic, new byte[0], key, seq);
   }
 
+  /** It names a number that no topic is about to give, so it stores nothing and learns the head. */
+  public static Draft question(Topic topic, byte[] data) {
+    return new Draft(topic, data, null, OptionalLong.of(MAX_RESET_SEQ));
+  }
+
+  public static Draft question(Topic topic) {
+    return question(topic, new byte[] {'0'});
+  }
+
   /** The same, but allowed to skip numbers if it is a reset. */
   public Draft allowedToSkip() {
     return new Draft(topic, data, key, seq, isReset(), writer, keepSeconds);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
-import java.util.OptionalLong;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.topic.Topic;
@@ -31,9 +30,8 @@ public final class HomesQuestion {
             .map(HomesQuestion::quoted)
             .collect(joining(",", "[", "]"))
             .getBytes(UTF_8);
-    var wrongSeq = OptionalLong.of(Draft.MAX_RESET_SEQ);
     return asker.lanes(home).stream()
-        .map(lane -> new Draft(Topic.hiddenIn(lane, PATH, asker), names, null, wrongSeq))
+        .map(lane -> Draft.question(Topic.hiddenIn(lane, PATH, asker), names))
         .toList();
   }
 

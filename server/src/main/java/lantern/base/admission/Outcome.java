@@ -1,6 +1,8 @@
 package lantern.base.admission;
 
+import java.util.List;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 
 /** What became of one draft. */
 public sealed interface Outcome {
@@ -12,6 +14,9 @@ public sealed interface Outcome {
 
   /** It, or another draft of its topic in the same request, is not from the topic's owner. */
   record Owned(long head) implements Outcome {}
+
+  /** It was one of the server's own questions, which a lane's heads answer. Feature level 3. */
+  record Heads(Epoch epoch, List<Long> numbers) implements Outcome {}
 
   /** Not stored, and never will be. */
   enum Refused implements Outcome {

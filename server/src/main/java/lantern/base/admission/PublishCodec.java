@@ -44,16 +44,19 @@ public final class PublishCodec {
       case Outcome.Refused refused -> out.number(2).choice(refused);
       case Outcome.Unknown _ -> out.number(3);
       case Outcome.Owned(long head) -> out.number(4).number(head);
+      case Outcome.Heads(Epoch epoch, var numbers) ->
+          out.number(5).int64(epoch.value()).packed(numbers, out::number);
     }
   }
 
   public static Outcome readOutcome(WireReader in) {
-    return switch (in.kind(5)) {
+    return switch (in.kind(6)) {
       case 0 -> new Outcome.Stored(new Cursor(new Epoch(in.int64()), in.count()), in.flag());
       case 1 -> new Outcome.WrongSeq(in.count());
       case 2 -> in.choice(Outcome.Refused.values());
       case 3 -> new Outcome.Unknown();
-      default -> new Outcome.Owned(in.count());
+      case 4 -> new Outcome.Owned(in.count());
+      default -> new Outcome.Heads(new Epoch(in.int64()), in.packed(in::count));
     };
   }
 }

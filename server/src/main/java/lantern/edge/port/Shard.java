@@ -110,7 +110,8 @@ final class Shard {
     this.configChanges = parts.topology().changes();
     this.revocations =
         new Revocations(
-            () -> parts.topology().homesKeptIn(parts.region()),
+            parts.topology(),
+            parts.region(),
             parts.topics(),
             parts.freshness(),
             parts.publisher(),

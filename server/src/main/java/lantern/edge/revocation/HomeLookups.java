@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
-import lantern.base.topic.Epoch;
+import lantern.base.revoked.Revocation;
 import lantern.base.topic.Freshness.Standing;
 import lantern.edge.delivery.Certainty;
 import lantern.edge.revocation.HeadFollowers.Followed;
@@ -45,7 +45,12 @@ final class HomeLookups {
     }
 
     boolean isWorthWaitingFor() {
-      return isAwaited && head.stage() == Stage.FETCHING;
+      return isAwaited && (head.stage() == Stage.FETCHING || isOfAnotherHistory());
+    }
+
+    /** One lane may lose its history by itself, and a lookup may be the first to show that. */
+    private boolean isOfAnotherHistory() {
+      return head.stage() == Stage.OPEN && !coverage.appliesTo(head.epoch());
     }
 
     boolean leavesUnknown(Region home) {
@@ -69,32 +74,24 @@ final class HomeLookups {
         isStale = isSetBack(all.freshness.of(region));
         hasStaleLookups |= isStale;
       }
-      if (head.epoch().isLikelyLaterThan(newestEpoch)) {
-        newestEpoch = head.epoch();
-        all.dateHistories();
-      }
       all.raise(user, before);
     }
   }
 
   private final Region region;
+  private final HomeCoverage coverage;
   private final Revocations all;
   private final SequencedSet<Lookup> opened = new LinkedHashSet<>();
-  private Epoch newestEpoch = Epoch.NONE;
   private OptionalLong bestAsOfNanos = OptionalLong.empty();
   private boolean hasStaleLookups;
 
   /** Some whose heads could still rise were closed in a cut, with the copy as of then. */
   private OptionalLong unfinishedAsOfNanos = OptionalLong.empty();
 
-  HomeLookups(Region region, Revocations all) {
+  HomeLookups(Region region, HomeCoverage coverage, Revocations all) {
     this.region = region;
+    this.coverage = coverage;
     this.all = all;
-  }
-
-  /** Of the lanes that have answered. One lane may lose its history by itself. */
-  Epoch newestEpoch() {
-    return newestEpoch;
   }
 
   /** The freshest that the copy has ever been here. */
@@ -128,6 +125,7 @@ final class HomeLookups {
     hasStaleLookups = false;
 
     while (!opened.isEmpty()) {
+      if (opened.getFirst().isWorthWaitingFor()) return;
       long openedNanos = opened.getFirst().openedNanos;
       if (!Certainty.covers(standing, openedNanos)) {
         if (!standing.cutOff() || all.nowNanos() - openedNanos <= IDLE_LOOKUP_NANOS) return;

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import lantern.base.cluster.Region;
 import lantern.base.identity.RevocationKey.Claim;
+import lantern.base.revoked.Revocation;
+import lantern.base.topic.Cursor;
 import lantern.base.topic.Freshness.Standing;
 import lantern.edge.delivery.Certainty;
 import lantern.edge.delivery.Delivery;
@@ -49,7 +51,8 @@ final class HomeRevocations {
   private final List<Followed> followed = new ArrayList<>();
   private final List<Highest> highest = Claim.BOTH.stream().map(Highest::new).toList();
   private final HomeLookups lookups;
-  private final NoticeCount sent;
+  private final HomeCoverage coverage;
+  private final MissingNotices missing;
   private final long startedNanos;
   private long openedNanos;
   private long triesFromNanos;
@@ -69,6 +72,7 @@ final class HomeRevocations {
   private boolean ridesOutCuts;
 
   private boolean wasCutOff;
+  private boolean wasFinal;
   private long notices;
 
   /** Notices were missed, and their heads may still be on the way. */
@@ -81,8 +85,9 @@ final class HomeRevocations {
     this.all = all;
     this.startedNanos = all.nowNanos();
     this.provenNanos = startedNanos;
-    this.lookups = new HomeLookups(region, all);
-    this.sent = new NoticeCount(region, all);
+    this.coverage = new HomeCoverage(region, all.topology, all.heads);
+    this.lookups = new HomeLookups(region, coverage, all);
+    this.missing = new MissingNotices(region, all);
     followed.add(all.heads.of(Revocation.noticesOf(region), this::takeNotice));
     for (Highest one : highest) {
       followed.add(
@@ -126,14 +131,11 @@ final class HomeRevocations {
 
   /** It has forgotten no revocation of a token that was issued in this second or later. */
   long remembersFromSecond() {
-    if (!wasReadable) return Long.MAX_VALUE;
-    return Math.max(followedSecond(), lookups.newestEpoch().second());
+    return wasReadable ? coverage.coverage().fromSecond() : Long.MAX_VALUE;
   }
 
-  private long followedSecond() {
-    long second = 0;
-    for (Followed one : followed) second = Math.max(second, one.epoch().second());
-    return second;
+  HomeCoverage coverage() {
+    return coverage;
   }
 
   /** Whether the copy has had all that the home stored before that second. */
@@ -144,10 +146,7 @@ final class HomeRevocations {
   }
 
   boolean voidsOlderTokens() {
-    if (lookups.newestEpoch().second() > followedSecond()
-        && lookups.newestEpoch().voidsOlderTokens()) return true;
-    for (Followed one : followed) if (!one.epoch().voidsOlderTokens()) return false;
-    return true;
+    return coverage.coverage().voidsOlder();
   }
 
   boolean isWorthWaitingFor() {
@@ -164,13 +163,17 @@ final class HomeRevocations {
   /** Call it after the heads have taken their news. */
   void actOnGaps() {
     if (!isOpen && followed.stream().anyMatch(it -> it.stage() != Stage.OPEN)) return;
+    // A head that the home has taken back from its own register comes with no notice.
+    boolean hasJustCopied = coverage.isWhole() && !wasFinal;
+    wasFinal = coverage.isFinal();
+    if (hasJustCopied) noteGap();
     for (Highest one : highest) {
       if (!one.isNews) continue;
       one.isNews = false;
       all.recent.mayLack(one.claim, one.before);
       for (KeyInUse user : all.keysInUse()) {
         if (user.key.claim() == one.claim && user.coveredFrom < one.before)
-          lookUp(user, !isCurrent);
+          lookUp(user, !isCurrent || hasJustCopied);
       }
     }
     if (!isOpen) triesFromNanos = openedNanos = all.nowNanos();
@@ -195,6 +198,7 @@ final class HomeRevocations {
   /** The home has left the cluster. */
   void close() {
     followed.forEach(Followed::close);
+    coverage.close();
     for (KeyInUse user : all.keysInUse()) {
       for (var lookup : user.lookups) if (lookup.home().equals(region)) lookup.close();
     }
@@ -210,26 +214,27 @@ final class HomeRevocations {
     long lagNanos = isDated ? nowNanos - standing.asOfNanos().getAsLong() : Long.MAX_VALUE;
     boolean hasHealed = wasCutOff && !standing.cutOff();
     wasCutOff = standing.cutOff();
-    if (hasHealed || lagNanos <= ASK_AFTER_NANOS) sent.forget();
-    if (lagNanos > ASK_AFTER_NANOS) sent.ask(notices);
+    if (hasHealed || lagNanos <= ASK_AFTER_NANOS) missing.forget();
+    if (lagNanos > ASK_AFTER_NANOS) missing.ask();
 
     boolean hasEveryNotice = notices == 0 || !hasGap;
     isCurrent =
         lagNanos <= Math.min(PROOF_NANOS, nowNanos - startedNanos)
-            || (hasEveryNotice && sent.isAtMost(notices, nowNanos - PROOF_NANOS))
-            || (isDated && !wasCutOff && notices == 0 && sent.isBeforeUpgrade());
+            || (hasEveryNotice && missing.areNoneSince(nowNanos - PROOF_NANOS))
+            || (isDated && !wasCutOff && notices == 0 && missing.isBeforeUpgrade());
     if (isCurrent) provenNanos = nowNanos;
     if (hasHealed) triesFromNanos = nowNanos;
     boolean hasHadTime = (ridesOutCuts && wasCutOff) || nowNanos - triesFromNanos > CATCH_UP_NANOS;
     if (isCurrent) isReadable = true;
-    else if (hasHealed || !isDated || sent.isAbove(notices)) isReadable = false;
-    else isReadable |= hasHadTime && (standing.cutOff() || sent.hasFailed());
+    else if (hasHealed || !isDated || missing.areSome()) isReadable = false;
+    else isReadable |= hasHadTime && (standing.cutOff() || missing.hasFailed());
     wasReadable |= isReadable;
     ridesOutCuts |= isReadable;
   }
 
   private void takeNotice(long head, byte @Nullable [] event) {
     notices = head;
+    missing.noteCopy(new Cursor(followed.getFirst().epoch(), head));
     Optional.ofNullable(event)
         .flatMap(Revocation::inNotice)
         .ifPresentOrElse(all::take, this::noteGap);

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import lantern.base.identity.RevocationKey;
 import lantern.base.identity.RevocationKey.Claim;
+import lantern.base.revoked.Revocation;
 
 /** The newest revocations whose notices one thread has seen, and a bound on all the others. */
 final class RecentRevocations {

@@ -92,9 +92,16 @@ public final class RequestPasses {
     return pass.whyVoid();
   }
 
-  /** Gives the ruling once it is worth asking for. */
+  /**
+   * Gives the ruling once it is worth asking for. Before a doubtful token may force, any home that
+   * answers is asked.
+   */
   public void ruleSoon(TokenId id, Region home, Use use, Consumer<Ruling> then) {
-    if (fetch(id, () -> ruleSoon(id, home, use, then))) then.accept(rule(id, home, use));
+    if (!fetch(id, () -> ruleSoon(id, home, use, then))) return;
+    var ruling = rule(id, home, use);
+    if (use == Use.FORCING && ruling == Ruling.GOOD && rule(id, home, Use.WRITING) != Ruling.GOOD)
+      revocations.askEveryHome(id, () -> then.accept(rule(id, home, use)));
+    else then.accept(ruling);
   }
 
   private Kept passOf(TokenId id) {

@@ -14,12 +14,13 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
 import lantern.base.identity.RevocationKey;
 import lantern.base.identity.TokenId;
 import lantern.base.meter.RevocationMeters;
+import lantern.base.revoked.Revocation;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.edge.delivery.Delivery;
@@ -28,8 +29,8 @@ import lantern.edge.revocation.RequestPasses.Use;
 
 /**
  * Holds the tokens of one thread's clients against every home's revocations. A token that any home
- * has revoked is void in all, and so is one that is older than every home. So a home that was
- * rebuilt on empty disks revives none.
+ * has revoked is void in all. One passes only if some home vouches for it, by having every
+ * revocation that could name it.
  */
 public final class Revocations {
   /** After this, a subscriber gets {@code not_ready} for the homes that are still unknown. */
@@ -47,22 +48,25 @@ public final class Revocations {
   /** An epoch that is dated further ahead came from a wrong clock, and would void every token. */
   private static final long CLOCKS_DIFFER_SECONDS = 60;
 
+  final Topology topology;
   final PublishService publisher;
   final Freshness freshness;
   final HeadFollowers heads;
   final RecentRevocations recent;
   final RevocationMeters meters;
 
-  private final Supplier<List<Region>> regions;
+  private final Region own;
+  private final CopyingLevel copying;
   private final LongSupplier wallMillis;
   private final Map<Region, HomeRevocations> homes = new LinkedHashMap<>();
   private final Map<RevocationKey, KeyInUse> inUse = new LinkedHashMap<>();
   private final SequencedSet<Pass> waiting = new LinkedHashSet<>();
   private final Queue<Pass> voided = new ArrayDeque<>();
+  private final List<DirectLookup> direct = new ArrayList<>();
 
   /**
-   * It has known two homes, or all but those that were cut off. One home alone may be a rebuilt
-   * one, which has forgotten.
+   * It has known two homes, or all but those that were cut off. Until homes copy from each other,
+   * that stands in for a whole home.
    */
   private boolean hasSecondOpinion;
 
@@ -72,7 +76,7 @@ public final class Revocations {
   /** Every known home says so of the tokens from before then. */
   private boolean voidsOlderTokens;
 
-  /** That second, once every home is known and says so. */
+  /** That second, once every home is known and says so, and no copy can make it earlier. */
   private long voidBeforeSecond;
 
   private boolean isStarting = true;
@@ -86,7 +90,8 @@ public final class Revocations {
    * @param wake asks, from any thread, for a call to {@link #work} soon
    */
   public Revocations(
-      Supplier<List<Region>> regions,
+      Topology topology,
+      Region own,
       Topics topics,
       Freshness freshness,
       PublishService publisher,
@@ -95,7 +100,9 @@ public final class Revocations {
       RevocationMeters meters,
       Runnable wake,
       long nowNanos) {
-    this.regions = regions;
+    this.topology = topology;
+    this.own = own;
+    this.copying = new CopyingLevel(own, this);
     this.freshness = freshness;
     this.wallMillis = wallMillis;
     this.publisher = publisher;
@@ -152,6 +159,7 @@ public final class Revocations {
     if (nowNanos - tickedNanos >= Delivery.TICK.toNanos() / 2) tick();
     else takeNews();
     homes.forEach(this::reviewBound);
+    direct.removeIf(DirectLookup::endIfDue);
     while (!waiting.isEmpty() && !mustWait(waiting.getFirst())) waiting.removeFirst().judged();
   }
 
@@ -188,10 +196,7 @@ public final class Revocations {
   }
 
   private boolean isAnswered(Pass pass, Region region, HomeRevocations home) {
-    return home.isOpen()
-        && pass.isAnsweredBy(region)
-        && !needsSecondOpinion(pass.id)
-        && isVouchedFor(pass, home);
+    return home.isOpen() && pass.isAnsweredBy(region) && isVouchedFor(pass, home);
   }
 
   private void reviewBound(Region region, HomeRevocations home) {
@@ -207,16 +212,30 @@ public final class Revocations {
         && (use == Use.REPAIRING || token.issuedAtSeconds() > secondAt(freshFromNanos));
   }
 
-  /** A home lacks the revocations from before its epoch, so an older home must answer for those. */
+  /** A home that has yet to copy the earlier revocations needs one that has them to answer. */
   private boolean isVouchedFor(Pass pass, HomeRevocations home) {
-    long neededSecond = Math.max(pass.id.issuedAtSeconds(), rememberedFromSecond);
-    long begunSecond = home.remembersFromSecond();
-    if (begunSecond <= neededSecond) return true;
+    if (vouches(home, pass.id)) return true;
     for (var other : homes.entrySet()) {
-      if (other.getValue().remembersFromSecond() <= neededSecond
-          && other.getValue().wasHeardSince(begunSecond)
+      if (vouches(other.getValue(), pass.id)
+          && other.getValue().wasHeardSince(home.remembersFromSecond())
           && pass.isAnsweredBy(other.getKey())) return true;
     }
+    return false;
+  }
+
+  private boolean vouches(HomeRevocations home, TokenId token) {
+    if (token.issuedAtSeconds() >= home.remembersFromSecond()) return true;
+    return hasAllThatIsLeft(home) && !(voidsOlderTokens && token.issuedAtSeconds() > 0);
+  }
+
+  private boolean hasAllThatIsLeft(HomeRevocations home) {
+    return home.hasBeenKnown()
+        && home.remembersFromSecond() <= rememberedFromSecond
+        && (home.coverage().isWhole() || (home.coverage().isFinal() && hasSecondOpinion));
+  }
+
+  private boolean hasVoucher(TokenId token) {
+    for (var home : homes.values()) if (vouches(home, token)) return true;
     return false;
   }
 
@@ -225,6 +244,10 @@ public final class Revocations {
     return token.isRevocable()
         && token.issuedAtSeconds() > 0
         && token.issuedAtSeconds() < voidBeforeSecond;
+  }
+
+  void askEveryHome(TokenId token, Runnable then) {
+    direct.add(new DirectLookup(token, this, then));
   }
 
   void take(Revocation notice) {
@@ -277,21 +300,24 @@ public final class Revocations {
   private boolean mustWait(Pass pass) {
     return pass.id.isRevocable()
         && !pass.isRevoked()
-        && (isStarting || needsSecondOpinion(pass.id) || pass.awaitsLookup())
+        && (isStarting || !hasVoucher(pass.id) || pass.awaitsLookup())
         && nowNanos - pass.waitsUntilNanos < 0;
   }
 
   private void takeNews() {
     heads.takeNews();
+    for (var home : homes.values()) home.coverage().review();
+    // A mark that has just been read may be later than the notices that have been taken.
+    heads.takeNews();
     for (var home : homes.values()) home.actOnGaps();
-    dateHistories();
     hasSecondOpinion = hasSecondOpinion || findsSecondOpinion();
+    dateHistories();
     isStarting = false;
     for (var home : homes.values()) isStarting |= home.isWorthWaitingFor();
     for (Pass pass; (pass = voided.poll()) != null; ) if (pass.isOpen) pass.revoked();
   }
 
-  void dateHistories() {
+  private void dateHistories() {
     boolean knowsAll = true;
     rememberedFromSecond = Long.MAX_VALUE;
     voidsOlderTokens = true;
@@ -300,17 +326,14 @@ public final class Revocations {
       voidsOlderTokens &= !home.hasBeenKnown() || home.voidsOlderTokens();
       knowsAll &= home.hasBeenKnown();
     }
+    if (rememberedFromSecond < voidBeforeSecond) voidBeforeSecond = 0;
     if (!voidsOlderTokens || rememberedFromSecond == voidBeforeSecond) return;
     voidsOlderTokens =
         rememberedFromSecond <= wallMillis.getAsLong() / 1000 + CLOCKS_DIFFER_SECONDS;
     if (!knowsAll || !voidsOlderTokens) return;
+    if (homes.values().stream().noneMatch(this::hasAllThatIsLeft)) return;
     voidBeforeSecond = rememberedFromSecond;
     for (KeyInUse user : inUse.values()) voided.addAll(user.voidPasses());
-  }
-
-  private boolean needsSecondOpinion(TokenId token) {
-    return token.issuedAtSeconds() < rememberedFromSecond
-        && (!hasSecondOpinion || (voidsOlderTokens && token.issuedAtSeconds() > 0));
   }
 
   private boolean findsSecondOpinion() {
@@ -327,19 +350,22 @@ public final class Revocations {
 
   private void tick() {
     tickedNanos = nowNanos;
-    List<Region> listed = regions.get();
-    for (Region home : listed) homes.computeIfAbsent(home, _ -> new HomeRevocations(home, this));
-    if (homes.size() > listed.size()) {
-      homes.forEach(
-          (region, home) -> {
-            if (!listed.contains(region)) home.close();
-          });
-      homes.keySet().retainAll(listed);
+    List<Region> listed = topology.homesKeptIn(own);
+    for (var home : List.copyOf(homes.entrySet())) {
+      boolean hasSameLanes =
+          home.getValue().coverage().lanes().equals(topology.lanes(home.getKey()));
+      if (listed.contains(home.getKey()) && hasSameLanes) continue;
+      home.getValue().close();
+      homes.remove(home.getKey());
     }
+    for (Region home : listed) homes.computeIfAbsent(home, _ -> new HomeRevocations(home, this));
     var standings = homes.keySet().stream().map(freshness::of).toList().iterator();
     heads.retry();
     takeNews();
     for (var home : homes.values()) home.settle(standings.next());
+    var unmarked =
+        homes.values().stream().map(HomeRevocations::coverage).filter(it -> !it.isFinal()).toList();
+    if (!unmarked.isEmpty()) copying.ask(() -> unmarked.forEach(HomeCoverage::notePredatesCopying));
     for (Pass pass : waiting.stream().filter(it -> !mustWait(it)).toList()) {
       if (waiting.remove(pass)) pass.judged();
     }

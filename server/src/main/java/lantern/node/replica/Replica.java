@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.base.admission.Draft;
+import lantern.base.admission.LevelQuestion;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.FeatureLevel;
@@ -40,6 +41,7 @@ import lantern.base.topic.Topics;
 import lantern.replication.consensus.Consensus;
 import lantern.replication.consensus.Retention;
 import lantern.replication.consensus.Witnesses;
+import lantern.replication.copying.RevocationCopier;
 import lantern.replication.health.Health;
 import lantern.replication.health.Stall;
 import lantern.replication.publish.Publishing;
@@ -85,6 +87,8 @@ public final class Replica {
   private final Consensus consensus;
   private final Endpoint rollCall;
   private final Publishing publishing;
+  private final RevocationCopier revocations;
+  private final LevelQuestion levelQuestion;
   private final Relay relay;
   private final Column column;
   private final Keepers keepers;
@@ -158,12 +162,17 @@ public final class Replica {
             wan,
             health,
             seals,
+            levels,
             room,
             budgets.publishBytes(),
             new Rooms.Means(
                 stored, levels, () -> this.retention.retention(), wallMillis, budgets.roomBytes()),
             random,
             nowNanos);
+    revocations =
+        new RevocationCopier(
+            topology, homeLanes, consensus, levels, publishing, wallMillis, nowNanos);
+    levelQuestion = new LevelQuestion(region);
     var reserve = new PullWindow.Reserve(budgets.reserveBytes(), budgets.windowBytes());
     topology.follow(() -> reserve.setLaneBytes(listed.shareOf(budgets.windowBytes())));
     relay =
@@ -215,6 +224,13 @@ public final class Replica {
 
   public void publish(
       List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer, long nowNanos) {
+    if (levelQuestion.isIn(drafts)) {
+      answer.accept(
+          upgrade.mayBeBehind(nowNanos)
+              ? List.of(Outcome.Refused.OVERLOADED)
+              : LevelQuestion.answer(levels.inForce()));
+      return;
+    }
     // The leader cannot be left to ask: it, or a replica on the way to it, may be the older one.
     if (!levels.allows(FeatureLevel.RELEASE_0_6)
         && (Draft.anyNeedsNewLevel(drafts) || mayLeak(drafts))) {
@@ -299,6 +315,7 @@ public final class Replica {
       health.setServing(true);
     }
     upgrade.turn(nowNanos);
+    revocations.turn(nowNanos);
   }
 
   private long endWholeTurn(long nowNanos) {
@@ -444,6 +461,11 @@ public final class Replica {
     };
   }
 
+  /** From now on its home copies the others' revocations. Call it if auth is on. */
+  public void copyRevocations() {
+    revocations.start();
+  }
+
   /** From now on its region forms whenever all the replicas are up and empty. */
   public void formWithNoOrder() {
     consensus.formWithNoOrder();
@@ -465,6 +487,7 @@ public final class Replica {
     phase = new Phase.Draining(nowNanos);
     health.setServing(false);
     upgrade.drain();
+    revocations.stop();
     publishing.drain();
     relay.drain(nowNanos);
   }

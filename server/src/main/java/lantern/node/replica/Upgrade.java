@@ -162,6 +162,18 @@ final class Upgrade implements Endpoint {
     isStopping = true;
   }
 
+  /** A home that is added or rebuilt starts at the first level, whatever is in force elsewhere. */
+  boolean mayBeBehind(long nowNanos) {
+    if (levels.allows(newest)) return false;
+    if (levels.inForce().isBelow(ofAny(Notice::inForce))) return true;
+    if (levels.older().isPresent() || regions.stream().allMatch(this::isOwnOrHeard)) return false;
+    return levels.inForce() == FeatureLevel.BASE || nowNanos - startedAtNanos <= FRESH_NANOS;
+  }
+
+  private boolean isOwnOrHeard(List<ReplicaId> region) {
+    return region.stream().anyMatch(id -> !wan.isOfOtherRegion(id) || heard.containsKey(id));
+  }
+
   UpgradeReport report(long nowNanos) {
     return new UpgradeReport(
         levels.inForce(),

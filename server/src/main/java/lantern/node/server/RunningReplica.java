@@ -119,6 +119,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             random,
             System::currentTimeMillis,
             System.nanoTime());
+    if (config.auth().isPresent()) replica.copyRevocations();
     var beat = Metronome.of(topology, topology.regionOf(self));
     this.publishes = new PublishInbox(replica::publish, beat, core::wake);
   }

@@ -73,18 +73,26 @@ final class Numbering {
   private final LaneIndex index;
   private final Epoch epoch;
   private final Limits limits;
+  private final Registrar registrar;
   private final Map<Topic, Series> byTopic;
   private final Map<KeyDigest, Long> keysInBatch;
 
-  private Numbering(LaneIndex index, Epoch epoch, Limits limits, int topics, int keys) {
+  private Numbering(
+      LaneIndex index, Epoch epoch, Limits limits, Registrar registrar, int topics, int keys) {
     this.index = index;
     this.epoch = epoch;
     this.limits = limits;
+    this.registrar = registrar;
     this.byTopic = LinkedHashMap.newLinkedHashMap(topics);
     this.keysInBatch = HashMap.newHashMap(keys);
   }
 
-  static Batch batchOf(List<List<Draft>> proposals, LaneIndex index, Epoch epoch, Limits limits) {
+  static Batch batchOf(
+      List<List<Draft>> proposals,
+      LaneIndex index,
+      Epoch epoch,
+      Limits limits,
+      Registrar registrar) {
     var slots = new ArrayList<Slot>();
     var topics = new ArrayList<Topic>();
     var keys = new ArrayList<KeyDigest>();
@@ -99,7 +107,7 @@ final class Numbering {
     }
     index.prefetch(topics, keys);
 
-    var numbering = new Numbering(index, epoch, limits, slots.size(), keys.size());
+    var numbering = new Numbering(index, epoch, limits, registrar, slots.size(), keys.size());
     var outcomes = new ArrayList<List<Outcome>>(proposals.size());
     int start = 0;
     for (var proposal : proposals) {
@@ -111,6 +119,7 @@ final class Numbering {
         (topic, series) -> {
           series.events.forEach(events::add);
           if (series.ownership != null) series.ownership.change(topic).ifPresent(events::add);
+          if (registrar.keeps(topic)) events.addAll(registrar.recordsOf(series.events));
         });
     return new Batch(
         events.size(), events.isEmpty() ? new byte[0] : index.encode(events), outcomes);
@@ -119,6 +128,11 @@ final class Numbering {
   private List<Outcome> number(List<Slot> proposal) {
     var touched = new ArrayList<Series>(proposal.size());
     for (var slot : proposal) {
+      if (registrar.keeps(slot.draft.topic())
+          && registrar.answer(slot.draft).orElse(null) instanceof Outcome answer) {
+        slot.outcome = answer;
+        continue;
+      }
       var series = byTopic.computeIfAbsent(slot.draft.topic(), _ -> new Series());
       if (series.first == null) touched.add(series);
       series.add(slot);

@@ -24,6 +24,7 @@ import lantern.base.admission.Outcome;
 import lantern.base.admission.Outcome.Refused;
 import lantern.base.admission.SplitRequest;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -35,6 +36,7 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.base.presence.MemberNote;
+import lantern.base.revoked.Register;
 import lantern.base.seal.SealDesk;
 import lantern.replication.consensus.Leaders;
 import lantern.replication.health.Health;
@@ -103,6 +105,7 @@ public final class Publishing implements Endpoint {
       Wan wan,
       Health health,
       SealDesk seals,
+      Levels levels,
       Supplier<Room> room,
       long inHandMaxBytes,
       Rooms.Means forRooms,
@@ -119,9 +122,10 @@ public final class Publishing implements Endpoint {
     this.router = new Router(self, topology, leaders, health, partners, nowNanos);
     this.courier = new SealCourier(region, topology, seals, router);
     this.testimonies = new TestimonyCourier(region, topology, leaders, router);
+    var office = new Registrar.Office(new Register(region, topology), levels);
     this.sequencers =
         new Sequencers(
-            homeLanes, leaders, topology.replicas(region).size(), this::takeBack, nowNanos);
+            homeLanes, leaders, topology.replicas(region).size(), office, this::takeBack, nowNanos);
     topology.follow(() -> sequencers.setReplicas(topology.replicas(region).size()));
     this.rooms =
         new Rooms(

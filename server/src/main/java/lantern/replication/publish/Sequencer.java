@@ -50,6 +50,7 @@ final class Sequencer {
   private record Written(List<Proposal> proposals, List<List<Outcome>> outcomes, Entry entry) {}
 
   private final Lane lane;
+  private final Registrar.Office office;
   private final Consumer<Proposal> notStored;
   private final int projectBatchBytes;
   private final FairQueue<String, Proposal> waiting = new FairQueue<>();
@@ -74,8 +75,14 @@ final class Sequencer {
   /**
    * @param notStored takes back a proposal that this replica will certainly never store
    */
-  Sequencer(Lane lane, int homeLanes, Consumer<Proposal> notStored, long nowNanos) {
+  Sequencer(
+      Lane lane,
+      int homeLanes,
+      Registrar.Office office,
+      Consumer<Proposal> notStored,
+      long nowNanos) {
     this.lane = lane;
+    this.office = office;
     this.notStored = notStored;
     this.projectBatchBytes =
         Math.min(BATCH_BYTES, PROJECT_BYTES_PER_WORKER * lane.index().workers());
@@ -179,9 +186,11 @@ final class Sequencer {
     var proposals = places.stream().map(place -> place.item().drafts).toList();
     var index = lane.index();
     var epoch = lane.committed().epoch();
+    var registrar = office.open(index, epoch);
     preparing =
         new Preparing(
-            places, index.prepare(() -> Numbering.batchOf(proposals, index, epoch, limits)));
+            places,
+            index.prepare(() -> Numbering.batchOf(proposals, index, epoch, limits, registrar)));
   }
 
   /** Call it after {@link #shed}, so that no proposal is written after its deadline. */

@@ -23,11 +23,12 @@ final class Sequencers {
       List<Lane> homeLanes,
       Leaders leaders,
       int replicas,
+      Registrar.Office office,
       Consumer<Proposal> notStored,
       long nowNanos) {
     this.sequencers =
         homeLanes.stream()
-            .map(lane -> new Sequencer(lane, homeLanes.size(), notStored, nowNanos))
+            .map(lane -> new Sequencer(lane, homeLanes.size(), office, notStored, nowNanos))
             .toList();
     this.leaders = leaders;
     this.cadence = new Cadence(replicas, nowNanos);

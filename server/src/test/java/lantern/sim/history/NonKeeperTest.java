@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.base.cluster.Residency;
-import lantern.edge.revocation.Revocation;
+import lantern.base.revoked.Revocation;
 import lantern.node.replica.Controls.Change;
 import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;

@@ -12,14 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import lantern.KnownBug;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
 import lantern.base.identity.TokenId;
+import lantern.base.revoked.Revocation;
 import lantern.edge.revocation.RequestPasses.Ruling;
 import lantern.edge.revocation.RequestPasses.Use;
-import lantern.edge.revocation.Revocation;
 import lantern.sim.GatewayHost;
 import lantern.sim.Host;
 import lantern.sim.Machine;
@@ -155,7 +154,6 @@ class NewerHomesTest {
   }
 
   @Test
-  @KnownBug("new-home-lacks-revocations")
   void aWriteOnlyHomeThatIsAddedLaterKeepsAnUndatedTokenOut() {
     revoker.insist(older.getFirst(), OF_ANA, first);
     world.restrict(new Residency(Map.of(), Set.of(newer.region)));
@@ -164,7 +162,6 @@ class NewerHomesTest {
   }
 
   @Test
-  @KnownBug("new-home-lacks-revocations")
   void aRevocationReachesAWriteOnlyHomeThatNoOtherReplicaListedYet() {
     world.restrict(new Residency(Map.of(), Set.of(newer.region)));
     restart(List.of(newer), null);
@@ -174,7 +171,6 @@ class NewerHomesTest {
   }
 
   @Test
-  @KnownBug("good-tokens-become-void")
   void removingTheOldestHomeVoidsNoTokenThatNobodyRevoked() {
     addNewer();
     older.forEach(Machine::kill);

@@ -3,13 +3,18 @@ package lantern.sim.people;
 import static java.time.Duration.ofSeconds;
 import static lantern.sim.Offboarding.token;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import lantern.KnownBug;
+import lantern.base.cluster.Residency;
 import lantern.base.identity.TokenId;
+import lantern.base.revoked.Revocation;
 import lantern.edge.revocation.RequestPasses.Ruling;
 import lantern.edge.revocation.RequestPasses.Use;
-import lantern.edge.revocation.Revocation;
 import lantern.sim.Machine;
 import lantern.sim.Revoker;
 import lantern.sim.Settings;
@@ -39,6 +44,34 @@ class OperatorsTokensTest {
     assertEquals(List.of(Use.REPAIRING, Use.FORCING), usesOf(fresh));
     world.runFor(ofSeconds(601));
     assertEquals(List.of(Use.REPAIRING), usesOf(fresh));
+  }
+
+  @Test
+  void aFreshTokenMayNotForceIfAnyHomeInReachHasRevokedIt() {
+    try (var wide = new World(Settings.of(1, 3), 1)) {
+      var all = new Revoker(wide);
+      var left = wide.in(1).getFirst();
+      wide.restrict(new Residency(Map.of(), Set.of(left.region))).settle();
+      all.hold(dismissed, List.of(left));
+      wide.runFor(ofSeconds(10)).in(1).subList(1, 3).forEach(Machine::kill);
+      long second = wide.runFor(ofSeconds(30)).time.nowNanos() / 1_000_000_000;
+      var other = wide.in(0).getFirst();
+      all.insist(other, Revocation.ofUser("op", second + 1), List.of(other.region));
+      assertEquals(Ruling.REVOKED, all.ruleOn(left, token("op", null, second), Use.FORCING));
+      assertEquals(Ruling.GOOD, all.ruleOn(left, token("bo", null, second), Use.FORCING));
+    }
+  }
+
+  @Test
+  @KnownBug("cut-off-replica-takes-revoked-orders")
+  void aFreshTokenMayNotForceIfAHomeOutOfReachHasRevokedIt() {
+    world.isolate(List.of(apart));
+    usesOf(dismissed);
+    world.runFor(ofSeconds(30));
+    var fresh = issuedNow();
+    var revocation = Revocation.ofUser("op", fresh.issuedAtSeconds() + 1);
+    revoker.insist(world.in(0).getFirst(), revocation, world.topology.regions());
+    assertFalse(usesOf(fresh).contains(Use.FORCING));
   }
 
   private TokenId issuedNow() {

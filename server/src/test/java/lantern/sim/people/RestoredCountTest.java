@@ -5,9 +5,11 @@ import static lantern.sim.Offboarding.token;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.List;
-import lantern.KnownBug;
+import java.util.function.Consumer;
+import lantern.base.cluster.FeatureLevel;
+import lantern.base.cluster.Levels;
+import lantern.base.revoked.Revocation;
 import lantern.base.topic.Topic;
-import lantern.edge.revocation.Revocation;
 import lantern.sim.Revoker;
 import lantern.sim.Settings;
 import lantern.sim.World;
@@ -16,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** A restored home revokes a token, while a far process still has the lost history's notices. */
 class RestoredCountTest {
-  @AutoClose private final World world = World.running(Settings.of(1, 4).inColumns(), 1);
+  @AutoClose private final World world = new World(Settings.of(1, 4).inColumns(), 1);
 
   @Test
   void aHomeThatHasSentFewerNoticesThanAProcessHoldsProvesNothing() {
@@ -24,13 +26,43 @@ class RestoredCountTest {
   }
 
   @Test
-  @KnownBug("notice-count-spans-a-restore")
   void anEqualCountFromAnotherHistoryProvesNothing() {
     play(1);
   }
 
+  @Test
+  void aLowerCountProvesNothingBeforeTheUpgradeEither() {
+    for (var machine : world.machines)
+      machine.release = new Levels.Release(FeatureLevel.RELEASE_0_6, machine.release.trial());
+    play(2);
+  }
+
+  /**
+   * The other home's stronger revocation keeps it from copying the weaker, and giving that back.
+   */
+  @Test
+  void anEqualCountProvesNothingThoughTheHomeHasCopiedWhatItLost() {
+    play(
+        revoker -> {
+          for (var home : world.topology.regions().reversed()) {
+            int before = 5 + world.topology.regions().indexOf(home);
+            revoker.insist(
+                world.in(home).getFirst(), Revocation.ofUser("u", before), List.of(home));
+          }
+        });
+  }
+
   private void play(int lostNotices) {
-    var revoker = new Revoker(world);
+    var home = world.in(0).getFirst();
+    play(
+        revoker -> {
+          for (int i = 0; i < lostNotices; i++)
+            revoker.insist(home, Revocation.ofToken("t" + i), List.of(home.region));
+        });
+  }
+
+  private void play(Consumer<Revoker> sendLostNotices) {
+    var revoker = new Revoker(world.settle());
     var home = world.in(0).getFirst();
     var homes = List.of(home.region);
     var topology = world.topology;
@@ -41,7 +73,9 @@ class RestoredCountTest {
         world.in(far).stream().filter(it -> topology.presumedColumn(it.id).equals(column)).toList();
     var backup = home.snapshot();
     var holder = revoker.hold(token(null, "9f", 1000), keepers);
-    for (int i = 0; i < lostNotices; i++) revoker.insist(home, Revocation.ofToken("t" + i), homes);
+    // Their own home may copy the revocation in time, so this one shows what they take for proof.
+    var unproven = revoker.hold(token(null, "a0", 1000), keepers);
+    sendLostNotices.accept(revoker);
 
     world.runFor(ofSeconds(3)).cut(keepers, List.of(home));
     world.judge.excuseLoss(home.region);
@@ -49,7 +83,9 @@ class RestoredCountTest {
     revoker.insist(home, Revocation.ofToken("9f"), homes);
     world.runFor(ofSeconds(8));
     holder.homesWritten.clear();
+    unproven.homesWritten.clear();
     world.runFor(ofSeconds(10));
     assertFalse(holder.homesWritten.contains(home.region));
+    assertFalse(unproven.homesWritten.contains(home.region));
   }
 }

@@ -10,14 +10,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.base.identity.TokenId;
+import lantern.base.revoked.Revocation;
 import lantern.base.topic.Topic;
-import lantern.edge.revocation.Revocation;
 import lantern.sim.GatewayHost;
 import lantern.sim.Machine;
 import lantern.sim.Offboarding;
@@ -33,13 +34,17 @@ class RevokingTest {
   private static final TokenId ANA = token("ana", null, 100);
   private static final TokenId STOLEN = token("bo", "9f", 300);
 
-  @AutoClose
-  private final World world =
-      new World(Settings.of(3, 4).inColumns().withRetention(ofSeconds(2), ofMinutes(30)), 1);
-
-  private final Revoker revoker = new Revoker(world);
+  @AutoClose private World world;
+  private Revoker revoker;
 
   RevokingTest() {
+    begin(FeatureLevel.NEWEST);
+  }
+
+  private void begin(FeatureLevel level) {
+    world = new World(Settings.of(3, 4).inColumns().withRetention(ofSeconds(2), ofMinutes(30)), 1);
+    revoker = new Revoker(world);
+    world.machines.forEach(it -> it.release = new Levels.Release(level, it.release.trial()));
     world.topology.regions().forEach(world::addGateway);
     world.settle().author.start(MILLISECONDS.toNanos(100));
   }
@@ -108,22 +113,35 @@ class RevokingTest {
 
   @Test
   void aRebuiltHomeThatIsAloneServesNewerTokensWithoutWaiting() {
+    var undated = loseHistoryAlone(Machine::wipe);
+    assertEquals(0, undated.uses, "another home may have its revocation");
+  }
+
+  @Test
+  void beforeHomesCopyARestoredOneServesUndatedTokensTooInALastingCut() {
+    world.close();
+    begin(FeatureLevel.RELEASE_0_6);
+    assertTrue(loseHistoryAlone(it -> it.restore(it.snapshot())).uses > 0);
+  }
+
+  private TokenHolder loseHistoryAlone(UnaryOperator<Machine> loss) {
     var home = world.in(0);
     world.isolate(home);
     world.orders.keepGiving();
     revoker.wallAheadMillis = 400_000;
     world.judge.excuseLoss(home.getFirst().region);
-    home.forEach(it -> it.wipe().wallBehindMillis = -400_000);
+    home.forEach(it -> loss.apply(it).wallBehindMillis = -400_000);
     home.forEach(Machine::start);
     var older = revoker.hold(ANA, home);
     var undated = revoker.hold(token("cy", null, 0), home);
     var newer = revoker.hold(token("ana", null, 500), home);
-    world.runUntil("a newer token is served", () -> newer.uses > 0);
+    world.runUntil("one is ready", () -> home.stream().anyMatch(it -> it.process.isReady()));
     world.runFor(ofSeconds(4));
+    assertTrue(newer.uses > 0);
     assertEquals(0, undated.uses);
-    world.runUntil("a token with no date is served in a lasting cut", () -> undated.uses > 0);
-    world.runFor(ofSeconds(20));
+    world.runFor(ofSeconds(40));
     assertEquals(0, older.uses);
+    return undated;
   }
 
   @Test
@@ -258,7 +276,6 @@ class RevokingTest {
   }
 
   @Test
-  @KnownBug("missing-notice-holds-back-others")
   void oneUsersRevocationHoldsBackNoOtherUser() {
     var gateway = missOneNotice();
     var other = revoker.hold(token("cy", null, 100), List.of(gateway));
@@ -278,6 +295,18 @@ class RevokingTest {
 
   @Test
   void anOpenSubscriptionGetsNoEventsWhileOnlySomeLanesArriveAndTheLagIsUnknown() {
+    // At this level no process can fetch the notice that it lacks.
+    world.close();
+    begin(FeatureLevel.RELEASE_0_6);
+    assertTrue(loseTheLagWhileANoticeIsMissing().interruptions > 0);
+  }
+
+  @Test
+  void aProcessThatGetsOnlySomeLanesFetchesTheNoticeThatItLacks() {
+    assertTrue(loseTheLagWhileANoticeIsMissing().isOut());
+  }
+
+  private TokenHolder loseTheLagWhileANoticeIsMissing() {
     var gateway = world.gateways.getLast();
     var keepers = keepersOfTheNotices();
     var backups = keepers.stream().map(Machine::snapshot).toList();
@@ -289,7 +318,7 @@ class RevokingTest {
     // New topics take the gateway back to where the restored replicas stand.
     revoker.crowd(gateway, world.in(0).getFirst().region).run();
     world.runFor(ofSeconds(20));
-    assertTrue(ana.interruptions > 0);
+    return ana;
   }
 
   /** Ana is revoked, while the far gateway gets every lane of that home but the notices' column. */
@@ -375,6 +404,10 @@ class RevokingTest {
 
   @Test
   void aProcessThatMissesNoticesStillEndsTheirConnections() {
+    requireEndsAfterMissedNotices();
+  }
+
+  private void requireEndsAfterMissedNotices() {
     var gateway = world.gateways.getLast();
     var revoked = Stream.of(ANA, STOLEN).map(id -> revoker.hold(id, List.of(gateway))).toList();
     revoker.requireSettled();
@@ -383,6 +416,13 @@ class RevokingTest {
     world.runFor(ofSeconds(60));
     heal.run();
     world.runUntil("they are out", () -> revoked.stream().allMatch(TokenHolder::isOut));
+  }
+
+  @Test
+  void soDoesOneThatCannotFetchThem() {
+    world.close();
+    begin(FeatureLevel.RELEASE_0_6);
+    requireEndsAfterMissedNotices();
   }
 
   @Test

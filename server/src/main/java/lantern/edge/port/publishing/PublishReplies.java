@@ -147,7 +147,7 @@ public final class PublishReplies {
               about(topic, json),
               ErrorCode.HOME_UNREACHABLE,
               "not stored: the home cannot be reached, or has no majority; retry later");
-      case Outcome.Unknown() ->
+      case Outcome.Unknown _, Outcome.Heads _ ->
           failed(
               about(topic, json),
               ErrorCode.OUTCOME_UNKNOWN,

@@ -11,13 +11,13 @@ import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.meter.RevocationMeters;
+import lantern.base.revoked.Revocation;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.JsonWriter;
 import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.protocol.RevokedTokens;
 import lantern.edge.port.protocol.TopicNames;
-import lantern.edge.revocation.Revocation;
 
 /** One request to {@code POST /v1/revoke}. It is answered once every home has been tried. */
 final class RevokeCall {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import lantern.base.access.Grant;
 import lantern.base.cluster.Region;
+import lantern.base.revoked.Revocation;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.port.limits.ClientAdmission;
@@ -16,7 +17,6 @@ import lantern.edge.port.protocol.PublishBody;
 import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.protocol.RevokeBody;
 import lantern.edge.port.protocol.TopicNames;
-import lantern.edge.revocation.Revocation;
 import org.jspecify.annotations.Nullable;
 
 /**

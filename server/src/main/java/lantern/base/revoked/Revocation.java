@@ -1,9 +1,10 @@
-package lantern.edge.revocation;
+package lantern.base.revoked;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.function.Predicate.not;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -34,21 +35,21 @@ public record Revocation(RevocationKey key, long before) {
   }
 
   /** Its head is the highest {@code before} that the home has stored for the key. */
-  static Topic topicOf(Region home, RevocationKey key) {
+  public static Topic topicOf(Region home, RevocationKey key) {
     return Topic.hidden(home.name(), "revoked/" + key).orElseThrow();
   }
 
   /** Its head is the highest {@code before} that the home has stored for any key of the claim. */
-  static Topic highestOf(Region home, Claim claim) {
+  public static Topic highestOf(Region home, Claim claim) {
     return Topic.hidden(home.name(), "revoked/" + claim).orElseThrow();
   }
 
   /** It has an event for each revocation. Those expire, like any others. */
-  static Topic noticesOf(Region home) {
+  public static Topic noticesOf(Region home) {
     return Topic.hidden(home.name(), "revoked").orElseThrow();
   }
 
-  static Optional<Revocation> inNotice(byte[] data) {
+  public static Optional<Revocation> inNotice(byte[] data) {
     String text = new String(data, ISO_8859_1);
     if (!text.matches(NOTICE)) return Optional.empty();
     String[] parts = text.substring(1, text.length() - 1).split("/", -1);
@@ -79,7 +80,7 @@ public record Revocation(RevocationKey key, long before) {
           results.add(result);
           if (results.size() == 2) failure.accept(results.getFirst().or(results::getLast));
         };
-    write(home, publisher, askedAtNanos, ofBoth);
+    storeAll(List.of(this), home, publisher, askedAtNanos, ofBoth);
     publisher.publish(
         HomesQuestion.to(home, topology),
         askedAtNanos,
@@ -87,31 +88,42 @@ public record Revocation(RevocationKey key, long before) {
             ofBoth.accept(told.stream().filter(not(HomesQuestion.COMPLETE::equals)).findFirst()));
   }
 
-  /** The notice follows the heads, so that whoever misses it finds them raised. */
-  private void write(
+  /**
+   * The notices follow the heads, so that whoever misses one finds its heads raised.
+   *
+   * @param revocations at most {@link RegisterPage#MAX_ROWS}
+   */
+  public static void storeAll(
+      List<Revocation> revocations,
       Region home,
       PublishService publisher,
       long askedAtNanos,
       Consumer<Optional<Outcome>> failure) {
-    byte[] text = ("\"" + key + "/" + before + "\"").getBytes(ISO_8859_1);
-    var notice = List.of(new Draft(noticesOf(home), text, null, OptionalLong.empty()));
-    publisher.publish(
-        List.of(raising(topicOf(home, key)), raising(highestOf(home, key.claim()))),
+    if (revocations.isEmpty()) {
+      failure.accept(Optional.empty());
+      return;
+    }
+    var heads = new LinkedHashMap<Topic, Long>();
+    for (Revocation it : revocations) {
+      heads.merge(topicOf(home, it.key), it.before, Math::max);
+      heads.merge(highestOf(home, it.key.claim()), it.before, Math::max);
+    }
+    var notices = revocations.stream().map(it -> it.noticeTo(home)).toList();
+    Consumer<List<Outcome>> afterNotices =
+        told ->
+            failure.accept(told.stream().filter(not(Outcome.Stored.class::isInstance)).findFirst());
+    HeadRaiser.raise(
+        heads,
+        publisher,
         askedAtNanos,
-        heads -> {
-          if (failureIn(heads).isPresent()) failure.accept(failureIn(heads));
-          else publisher.publish(notice, askedAtNanos, told -> failure.accept(failureIn(told)));
+        failed -> {
+          if (failed.isPresent()) failure.accept(failed);
+          else publisher.publish(notices, askedAtNanos, afterNotices);
         });
   }
 
-  private Draft raising(Topic topic) {
-    return Draft.reset(topic, null, OptionalLong.of(before)).allowedToSkip();
-  }
-
-  private Optional<Outcome> failureIn(List<Outcome> outcomes) {
-    return outcomes.stream()
-        .filter(it -> !(it instanceof Outcome.Stored))
-        .filter(it -> !(it instanceof Outcome.WrongSeq(long head) && head >= before))
-        .findFirst();
+  private Draft noticeTo(Region home) {
+    byte[] text = ("\"" + key + "/" + before + "\"").getBytes(ISO_8859_1);
+    return new Draft(noticesOf(home), text, null, OptionalLong.empty());
   }
 }

@@ -1,0 +1,110 @@
+package lantern.edge.revocation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.Region;
+import lantern.base.revoked.RegisterPage;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a home for the notices that a process lacks because its own copy is behind. The question is
+ * a publish that names a wrong number. So it passes any backlog, and stores nothing.
+ */
+final class MissingNotices {
+  private static final long ASK_EVERY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Each thread of each process asks, over a link that may be short of room already. */
+  private static final int ROWS_AT_A_TIME = 64;
+
+  private final Region home;
+  private final Revocations all;
+
+  /** The last notice that the process has taken, from its copy or from the home. */
+  private Cursor taken = new Cursor(Epoch.NONE, 0);
+
+  /** The home's last, by its latest answer. */
+  private @Nullable Cursor sent;
+
+  private @Nullable Outcome answer;
+  private long countedNanos;
+  private long askedNanos;
+  private long asked;
+  private boolean isAsking;
+  private boolean wasEverCounted;
+
+  MissingNotices(Region home, Revocations all) {
+    this.home = home;
+    this.all = all;
+  }
+
+  /** Takes the head of the notices in the process's own copy. */
+  void noteCopy(Cursor head) {
+    if (!head.epoch().equals(taken.epoch()) || head.seq() > taken.seq()) taken = head;
+  }
+
+  /** Does nothing while a question is under way, or one was just asked. */
+  void ask() {
+    if (isAsking || (answer != null && all.nowNanos() - askedNanos < ASK_EVERY_NANOS)) return;
+    askedNanos = all.nowNanos();
+    isAsking = true;
+    var after = taken;
+    long number = ++asked;
+    all.publisher.publish(
+        new RegisterPage.Wanted(after.seq(), ROWS_AT_A_TIME).questionTo(home),
+        all.nowNanos(),
+        told -> all.heads.post(() -> take(number, after, told.getFirst())));
+  }
+
+  /** Drops the answer, and any that is on its way. */
+  void forget() {
+    answer = null;
+    sent = null;
+    isAsking = false;
+    asked++;
+  }
+
+  /** Whether the home has shown, since that moment, that none is missing. */
+  boolean areNoneSince(long sinceNanos) {
+    return sent != null && !areSome() && countedNanos - sinceNanos >= 0;
+  }
+
+  /** The process may lack any notice of a history that it has not seen. */
+  boolean areSome() {
+    return sent != null && (!sent.epoch().equals(taken.epoch()) || sent.seq() > taken.seq());
+  }
+
+  /** No home takes revocations yet. A process that has just started may say so wrongly. */
+  boolean isBeforeUpgrade() {
+    return answer == Outcome.Refused.NOT_UPGRADED && !wasEverCounted;
+  }
+
+  boolean hasFailed() {
+    return answer instanceof Outcome.Refused || answer instanceof Outcome.Unknown;
+  }
+
+  private void take(long number, Cursor after, Outcome outcome) {
+    if (number != asked) return;
+    isAsking = false;
+    answer = outcome;
+    RegisterPage.in(outcome).ifPresent(page -> take(page, after));
+    // Below feature level 3 the answer names no epoch, and only a lower count shows another.
+    if (outcome instanceof Outcome.WrongSeq(long last))
+      count(new Cursor(last < after.seq() ? Epoch.NONE : after.epoch(), last));
+  }
+
+  private void take(RegisterPage page, Cursor after) {
+    page.revocations().forEach(all::take);
+    if (page.epoch().equals(after.epoch()) && page.epoch().equals(taken.epoch()))
+      noteCopy(new Cursor(page.epoch(), page.through()));
+    count(new Cursor(page.epoch(), page.last()));
+  }
+
+  private void count(Cursor last) {
+    sent = last;
+    wasEverCounted = true;
+    countedNanos = all.nowNanos();
+  }
+}

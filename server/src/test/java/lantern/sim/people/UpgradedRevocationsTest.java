@@ -1,0 +1,124 @@
+package lantern.sim.people;
+
+import static java.time.Duration.ofSeconds;
+import static lantern.sim.Offboarding.listing;
+import static lantern.sim.Offboarding.token;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.stream.Stream;
+import lantern.KnownBug;
+import lantern.base.cluster.FeatureLevel;
+import lantern.base.cluster.Levels;
+import lantern.base.identity.TokenId;
+import lantern.base.revoked.Revocation;
+import lantern.sim.Machine;
+import lantern.sim.Revoker;
+import lantern.sim.Settings;
+import lantern.sim.TokenHolder;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Two homes revoke Ana under 0.6.0, which keeps no register, and are then upgraded. */
+class UpgradedRevocationsTest {
+  private static final TokenId DATED = token("ana", null, 20);
+  private static final TokenId UNDATED = token("ana", null, 0);
+  private static final Revocation OF_ANA = Revocation.ofUser("ana", 25);
+
+  @AutoClose private final World world = new World(Settings.of(1, 1).withLanes(4), 1);
+  private final Revoker revoker = new Revoker(world);
+  private final Machine older = world.machines.getFirst();
+  private final Machine rebuilt = world.machines.getLast();
+
+  UpgradedRevocationsTest() {
+    for (var machine : world.machines)
+      machine.release = new Levels.Release(FeatureLevel.RELEASE_0_6, ofSeconds(1));
+    world.orders.keepGiving();
+    world.settle().runFor(ofSeconds(30));
+    revoker.insist(older, OF_ANA, world.topology.regions());
+    world.runFor(ofSeconds(2));
+  }
+
+  @Test
+  void theyHoldDuringAndAfterTheUpgradeAndInAHomeThatIsThenRebuilt() {
+    var anas = hold(DATED, UNDATED);
+    var good = hold(token("bo", null, 20), token("cy", null, 0));
+    revoker.requireSettled();
+    upgrade();
+    revoker.requireSettled();
+    rebuild();
+    revoker.requireSettled();
+    assertEquals(0, anas.stream().mapToInt(it -> it.uses).sum());
+    assertEquals(0, good.stream().mapToInt(it -> it.refusals).sum());
+  }
+
+  @Test
+  void aGatewayWithNoRoomToAskTheHomeThatHasThemLetsNoOlderTokenIn() {
+    upgrade();
+    rebuild();
+    var gateway = world.addGateway(rebuilt.region);
+    var viewer = revoker.hold(token("dee", null, 1000), List.of(gateway));
+    world.runUntil("it knows both homes", viewer::hasEveryTopic);
+    revoker.crowd(gateway, older.region);
+    var anas = Stream.of(DATED, UNDATED).map(id -> revoker.hold(id, List.of(gateway))).toList();
+    world.runFor(ofSeconds(30));
+    assertEquals(0, anas.stream().mapToInt(it -> it.uses).sum());
+  }
+
+  @Test
+  void onceNoHomeHasThemOnlyTokensFromBeforeTheUpgradeAreVoid() {
+    upgrade();
+    var later = hold(token("bo", null, world.time.nowNanos() / 1_000_000_000));
+    rebuild();
+    requireOutWithoutTheOlderHome(DATED);
+    world.runUntil("a later token is served", later.getLast()::hasEveryTopic);
+  }
+
+  @Test
+  void oneThatIsRepeatedAfterTheUpgradeIsCopied() {
+    upgrade();
+    revoker.insist(older, OF_ANA, world.topology.regions());
+    rebuild();
+    requireOutWithoutTheOlderHome(UNDATED);
+  }
+
+  @Test
+  @KnownBug("old-revocations-are-not-copied")
+  void oneThatIsNotRepeatedIsCopiedToo() {
+    upgrade();
+    rebuild();
+    requireOutWithoutTheOlderHome(UNDATED);
+  }
+
+  private void upgrade() {
+    for (var machine : world.machines) {
+      machine.kill().release = new Levels.Release(FeatureLevel.NEWEST, ofSeconds(20));
+      world.settle();
+      revoker.requireSettled();
+    }
+    world.runUntil(
+        "the level rises", () -> older.process.replica.levels().allows(FeatureLevel.NEWEST));
+    world.runFor(ofSeconds(15));
+  }
+
+  private void rebuild() {
+    world.judge.excuseLoss(rebuilt.region);
+    rebuilt.wipe();
+    world.runFor(ofSeconds(5)).settle().runFor(ofSeconds(10));
+  }
+
+  private void requireOutWithoutTheOlderHome(TokenId id) {
+    older.kill();
+    rebuilt.kill().ownFile = listing(world, List.of(rebuilt.region));
+    var holder = revoker.hold(id, List.of(rebuilt.start()));
+    world.runUntil("it is judged", () -> holder.isOut() || holder.uses > 0);
+    assertEquals(0, holder.uses);
+  }
+
+  private List<TokenHolder> hold(TokenId... ids) {
+    return Stream.of(ids)
+        .flatMap(id -> world.machines.stream().map(it -> revoker.hold(id, List.of(it))))
+        .toList();
+  }
+}
