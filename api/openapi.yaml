@@ -141,6 +141,7 @@ paths:
           description: A cursor for each `topic` and then each `watch`, joined by commas, as in the stream's `id:`.
           schema: { type: string }
         - { name: Last-Event-ID, in: header, description: Overrides `cursor`., schema: { type: string } }
+        - { name: seal, in: query, description: "Your seals, joined by commas. It also asks for seals.", schema: { type: string } }
         - { name: every_ms, in: query, schema: { type: integer, enum: [0, 250, 1000, 5000] } }
         - $ref: "#/components/parameters/Last"
         - $ref: "#/components/parameters/Heartbeat"

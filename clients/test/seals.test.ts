@@ -162,9 +162,7 @@ test('no seal ends the epoch after a power cut, and neither does a forged one', 
   notEqual(await judged('unsigned'), 0);
 });
 
-test('a page that holds the seal of a lost event is reset before it is given another', {
-  todo: 'known bug witness-skips-before-its-verdict',
-}, async (t) => {
+test('a page that holds the seal of a lost event is reset before it is given another', async (t) => {
   const rollBack = await snapshot();
   const lost = await store();
   const { page, link } = openWitness(t);

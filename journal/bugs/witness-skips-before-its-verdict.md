@@ -8,6 +8,8 @@
 
 **Fix.** [They wait](../../design/seals.md#while-a-pages-seal-waits), and the page is not `live` meanwhile. A desk asks sooner while seals wait, from an allowance that at most doubles its questions.
 
+The simulator's tests then passed, and the one on real processes still failed. Its page, which could open no WebSocket, had fallen back to event streams, and those showed no seal. They now do, in the URL, unless that would pass 7,800 characters. A page's streams may reach different replicas, so a stream's new seal replaces only the one that it showed.
+
 Both waits have an end, of 5 s and 10 s. A home with no key gives no verdict, and neither does one whose events arrive while no publish can reach it. A region that is cut off serves at once, as it must. In those cases a witness can still be sent an event before its reset.
 
 **Test.** `AwaitedVerdictTest`, and the last test of `clients/test/seals.test.ts` on real processes.

@@ -4,6 +4,7 @@ import { CLOSE_UNAUTHORIZED, NO_TOPIC, type Socket } from '../socket.ts';
 import { Carrier } from './carrier.ts';
 import { bearer } from './event-stream.ts';
 import { grouped, queryOf, Reading, TOPICS_PER_STREAM } from './reading.ts';
+import { StreamSeals } from './seals.ts';
 
 const CLOSE_ABNORMAL = 1006;
 const TOPIC_ERRORS = new Set(['forbidden', 'wrong_region', 'unknown_home']);
@@ -35,6 +36,7 @@ export class StreamSocket implements Socket {
   readonly #greeting = new AbortController();
   readonly #readings = new Map<string, Reading>();
   readonly #carriers = new Set<Carrier>();
+  readonly #seals = new StreamSeals();
   readonly #requests: Request[] = [];
   readonly #ticks = setInterval(() => this.#tick(), 1_000);
   #token: string | undefined;
@@ -117,6 +119,7 @@ export class StreamSocket implements Socket {
         break;
       case 'heartbeat':
         this.#heartbeatS = request.seconds;
+        this.#seals.hold(request.seal ?? '');
         this.#outdateAll();
         break;
       default:
@@ -176,9 +179,16 @@ export class StreamSocket implements Socket {
   }
 
   #open(readings: Reading[]): void {
-    const query = `${queryOf(readings)}&heartbeat=${this.#heartbeatS}&clock=1&movable=1`;
+    const { query, tryTake } = this.#seals.show(
+      `${queryOf(readings)}&heartbeat=${this.#heartbeatS}&clock=1&movable=1`,
+      readings,
+    );
     const carrier: Carrier = new Carrier(`${this.#base}events?${query}`, this.#token, readings, {
-      frame: (frame, text) => this.#receive(carrier, frame, text),
+      frame: (frame, text) => {
+        if (frame.type !== 'seal') this.#receive(carrier, frame, text);
+        else if (tryTake(frame.home, frame.seal)) this.#say(frame);
+        else this.#say({ type: 'ping' });
+      },
       ended: (reason, isMute) => {
         if (isMute) this.#complain(MUTE);
         if (!carrier.wasRefused) return this.#end(CLOSE_ABNORMAL, reason);

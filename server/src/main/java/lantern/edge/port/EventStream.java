@@ -134,6 +134,8 @@ final class EventStream extends Subscriber {
       dismiss(shard.admission.count(ClientAdmission.Reason.MEMORY));
       return;
     }
+    var desk = shard.parts.seals();
+    query.single("seal").ifPresent(seals -> session.showSeals(desk, desk.read(seals)));
     String joined = lastId.isEmpty() ? query.single("cursor").orElse("") : lastId;
     if (joined.isEmpty()) startAtHeads(named, session);
     else resume(named, cursors(joined, named), session);
