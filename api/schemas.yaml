@@ -105,6 +105,7 @@ $defs:
         description: For each home, `stored` or an error code. `*` stands for homes that this process has yet to list.
         type: object
         additionalProperties: { type: string }
+      before: { description: "With 424, for a `sub`: the time to give when repeating the call.", type: integer, format: int64 }
 
   # Frames that a client sends.
   AuthFrame:

@@ -22,6 +22,19 @@ export const REVOKING: Cases = {
     notEqual(server.posts[0]?.address, server.posts[1]?.address);
   },
 
+  async 'a repeated revocation keeps the time of its first answer'({ server, open }) {
+    for (const before of [1_700_000_000, 1_700_000_009]) {
+      const answer = { homes: { lisbon: 'home_unreachable' }, before };
+      server.postSteps.push(() => Response.json(answer, { status: 424 }));
+    }
+    server.afterPostSteps = () => Response.json({ homes: { lisbon: 'stored' } });
+    equal((await open().revoke({ sub: 'u42' })).type, 'done');
+    deepEqual(
+      server.posts.map(({ body }) => JSON.parse(body).before),
+      [undefined, 1_700_000_000, 1_700_000_000],
+    );
+  },
+
   async 'a revocation covers the tokens from earlier in its own second'({ server, open }) {
     server.afterPostSteps = () => Response.json({ homes: { lisbon: 'stored' } });
     equal((await open().revoke({ sub: 'u42', before: 1_700_000_000.25 })).type, 'done');

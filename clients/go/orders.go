@@ -32,10 +32,16 @@ func (c *Client) Revoke(ctx context.Context, whom Revocation) error {
 		order.Seconds = whom.Before.Add(time.Second - 1).Unix() // Rounded up, since an iat is rounded down.
 	}
 	results := map[string]Code{}
-	return c.publisher.order(ctx, "", "/v1/revoke", order, func(a answer) *Error {
-		var body struct{ Homes map[string]Code }
+	return c.publisher.order(ctx, "", "/v1/revoke", &order, func(a answer) *Error {
+		var body struct {
+			Homes  map[string]Code
+			Before int64
+		}
 		if json.Unmarshal(a.body, &body) != nil || len(body.Homes) == 0 {
 			return a.failure()
+		}
+		if order.Seconds == nil && body.Before > 0 {
+			order.Seconds = body.Before // Or each attempt would void the tokens issued since the last.
 		}
 		delete(results, unlistedHomes)
 		for home, code := range body.Homes {
@@ -57,9 +63,9 @@ func (p *publisher) order(ctx context.Context, home, path string, order any, jud
 	if p.locked(func() { isClosed = p.isClosed }); isClosed {
 		return errClientClosed
 	}
-	body, _ := appendJSON(nil, order)
 	addresses, deadline := newRotation(p.directory.urlsOf(home)), time.Now().Add(p.timeout)
 	for failures := 0; ; failures++ {
+		body, _ := appendJSON(nil, order)
 		var a answer
 		token, failure := p.sender.tokens.get(ctx)
 		if failure == nil {

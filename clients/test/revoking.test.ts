@@ -1,6 +1,6 @@
 // Revoking, on two regions of real replicas and gateways.
 
-import { deepEqual, equal, match, notEqual, rejects } from 'node:assert/strict';
+import { deepEqual, equal, match, notEqual, ok, rejects } from 'node:assert/strict';
 import { join } from 'node:path';
 import { after, before, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -237,7 +237,10 @@ test('a home that is cut off is named, and the client repeats the call until it 
     'Sydney is given up',
     async () => (await revoke({ sub: 'cy' })).homes.sydney === 'home_unreachable',
   );
-  deepEqual(await revoke({ sub: 'cy' }), {
+  const asked = Date.now() / 1000;
+  const { before: used, ...answer } = await revoke({ sub: 'cy' });
+  ok(used > asked && used <= Date.now() / 1000 + 1);
+  deepEqual(answer, {
     status: 424,
     homes: { lisbon: 'stored', sydney: 'home_unreachable' },
   });

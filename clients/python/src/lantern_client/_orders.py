@@ -49,7 +49,9 @@ def revocation(sub: str | int | None, jti: str | int | None, before: datetime | 
 
     def judge(answer: object) -> Reply | None:
         match answer:
-            case {"homes": dict(homes)} if homes:
+            case {"homes": dict(homes), **rest} if homes:
+                if "before" in rest:  # Or each attempt would void the tokens issued since the last.
+                    body.setdefault("before", rest["before"])
                 results.pop(_UNLISTED_HOMES, None)
                 results.update({it: str(homes[it]) for it in homes if results.get(it) != "stored"})
                 if lacking := sorted(home for home in results if results[home] != "stored"):

@@ -9,6 +9,7 @@ export type Revoked = { sub: string | number; before?: number } | { jti: string 
 
 interface Answer {
   homes?: Record<string, string>;
+  before?: number;
   error?: string;
   message?: string;
 }
@@ -27,12 +28,15 @@ export async function revoke(
 ): Promise<void> {
   const addresses = Addresses.of(urls, 'http', '/v1/revoke');
   const tokens = new Tokens(token);
-  const body = bodyOf(whom);
+  let asked = whom;
   const deadlineMs = steadyMs() + timeoutMs;
   const results = new Map<string, string>();
   for (let failures = 0; ; failures++) {
     const url = addresses.current;
-    const { status, homes, error = 'unreachable', message } = await post(url, body, tokens);
+    const answer = await post(url, bodyOf(asked), tokens);
+    const { status, homes, error = 'unreachable', message } = answer;
+    // Or each attempt would void the tokens issued since the last.
+    if ('sub' in asked) asked = { ...asked, before: asked.before ?? answer.before };
     let obstacle = new LanternError(error, `${url}: ${message ?? `status ${status}`}`);
     if (homes) {
       results.delete(UNLISTED_HOMES);

@@ -23,13 +23,17 @@ record RepeatableCall(
 
   static RepeatableCall revocation(Map<String, Object> whom) {
     var results = new TreeMap<String, String>();
+    var body = new TreeMap<>(whom);
     return new RepeatableCall(
         "",
         "revoke",
-        whom,
+        body,
         answer -> {
           var homes = scalarsAt("/homes", answer);
           if (homes.isEmpty()) return Optional.empty();
+          // Or each attempt would void the tokens issued since the last.
+          String before = scalarsAt("", answer).getOrDefault("before", "");
+          if (before.matches("[0-9]{1,18}")) body.putIfAbsent("before", Long.valueOf(before));
           results.remove(UNLISTED_HOMES);
           homes.forEach(
               (home, code) ->

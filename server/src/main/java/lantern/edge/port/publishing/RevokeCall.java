@@ -4,12 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import lantern.base.access.Grant;
 import lantern.base.admission.HomesQuestion;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
+import lantern.base.identity.RevocationKey.Claim;
 import lantern.base.meter.RevocationMeters;
 import lantern.base.revoked.Revocation;
 import lantern.edge.delivery.ErrorCode;
@@ -33,6 +35,9 @@ final class RevokeCall {
   private final Map<Region, String> results = new HashMap<>();
   private boolean lacksAHome;
 
+  /** A caller that repeats the call needs it, or would void newer tokens each time. */
+  private OptionalLong before = OptionalLong.empty();
+
   RevokeCall(TopicNames names, RevocationMeters meters, Consumer<HttpReply> caller) {
     this.names = names;
     this.homes = names.topology().regions();
@@ -43,6 +48,7 @@ final class RevokeCall {
   void start(Revocation revocation, Grant by, RevokedTokens revoked, PublishService publisher)
       throws Refusal {
     long askedAtNanos = System.nanoTime();
+    if (revocation.key().claim() == Claim.SUB) before = OptionalLong.of(revocation.before());
     var bars = new HashMap<Region, ErrorCode>();
     for (Region home : homes) {
       // Each revocation goes to every home, so this region's own stands in for one that it lacks.
@@ -74,7 +80,9 @@ final class RevokeCall {
     boolean isWhole = !lacksAHome && results.values().stream().allMatch(STORED::equals);
     (isWhole ? meters.stored : meters.incomplete).increment();
     int status = isWhole ? 200 : PublishReplies.FAILED_DEPENDENCY;
-    caller.accept(HttpReply.json(status, json.close('}').close('}')));
+    json.close('}');
+    if (!isWhole) before.ifPresent(second -> json.member("before", second));
+    caller.accept(HttpReply.json(status, json.close('}')));
   }
 
   private static ErrorCode codeOf(Outcome failure) {
