@@ -208,6 +208,7 @@ final class CopySender {
     new RelayMessage.Install(localLane.id(), installing.wholeAtPosition, first, roster.get())
         .sendOn(link, nowNanos);
     sent = first.logId();
+    holdExpiredEntries();
     phase = new Streaming();
     return true;
   }
@@ -229,8 +230,15 @@ final class CopySender {
       sentBytes += entry.sizeBytes();
     }
     sent = entries.getLast().logId();
+    holdExpiredEntries();
     send(entries, nowNanos);
     return true;
+  }
+
+  /** A trim takes many seconds of the log at once, and would overtake a copy that is gaining. */
+  private void holdExpiredEntries() {
+    var index = localLane.lane().index();
+    if (sent.position() < index.expiredThrough()) index.expectReplay();
   }
 
   private boolean continuesSent(List<Entry> entries) {
