@@ -146,7 +146,7 @@ func (c *connection) serve(ctx context.Context, url string) error {
 	} else if isStable {
 		c.timeouts = 0
 	}
-	if refusal := tokenRefusal(err); refusal != nil {
+	if refusal := tokenRefusal(err, token.text != ""); refusal != nil {
 		c.shared.tokens.refused(*s.token.Load())
 		c.refusals++
 		return refusal
@@ -154,10 +154,12 @@ func (c *connection) serve(ctx context.Context, url string) error {
 	return err
 }
 
-func tokenRefusal(err error) error {
+func tokenRefusal(err error, wasSent bool) error {
 	var closed *websocket.CloseError
 	switch {
 	case !errors.As(err, &closed):
+	case wasSent && strings.HasPrefix(closed.Text, "no token was sent"):
+		// That is no verdict on the token, which a stalled socket has yet to deliver.
 	case closed.Code == closeUnauthorized:
 		return errorf(ErrUnauthorized, "%s", cmp.Or(closed.Text, "the token was refused"))
 	case closed.Code == websocket.CloseMessageTooBig:

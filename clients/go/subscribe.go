@@ -136,7 +136,7 @@ func (c *Client) yieldFrames(ctx context.Context, s *stream, yield func(Frame, e
 	}
 }
 
-var cursorPattern = regexp.MustCompile(`^(|0|\w{1,64}-\d{1,19})$`)
+var cursorPattern = regexp.MustCompile(`^(|0|\w{1,64}-(0|[1-9]\d{0,18}))$`)
 
 // The replica judges these too, but could not name the topic in its answer.
 func (r request) check() error {

@@ -1,7 +1,5 @@
 # A Java publisher with its own `HttpClient` keeps a dead HTTP/2 connection
 
-This is open.
-
 **Found by** a model that was testing the clients, in 2 runs of 2.
 
 1. Put the shipped nginx file, which offers HTTP/2, in front of a replica.
@@ -14,4 +12,8 @@ In the next 150 s nothing was stored, and 140 events failed with `outcome_unknow
 
 **Control.** With `.version(HTTP_1_1)` on that client, all 150 events were stored.
 
-**Test,** marked: in `clients/conformance/known-bugs.test.ts`, "a publisher with its own HttpClient leaves a silent connection".
+**Fix.** Every request names HTTP/1.1, whatever its client prefers.
+
+**Cost.** Such a publisher opens up to four connections for each home, in place of one.
+
+**Test.** In `clients/conformance/particular.test.ts`, "a publisher with its own HttpClient leaves a silent connection".

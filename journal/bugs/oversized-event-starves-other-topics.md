@@ -13,6 +13,6 @@ Of 300 tiny events, 120 failed with `overloaded` in one run, and 32 in the other
 
 **Control.** With no large event, none failed, and the slowest took 87 ms.
 
-**Test,** marked: in `clients/conformance/known-bugs.test.ts`, "events that never fit the token's limit hold up no other topic".
+**Test,** marked: in `clients/conformance/particular.test.ts`, "events that never fit the token's limit hold up no other topic".
 
 Python, Java and Go have like code. But each passed that test in its one run, so only TypeScript plays it.

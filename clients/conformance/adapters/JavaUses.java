@@ -5,6 +5,9 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -24,6 +27,9 @@ final class JavaUses {
       case "close-in-listener" -> System.out.println(cursorOnceDone(args[1]));
       case "watch-slowly" -> System.out.println(valuesGivenUpTo(20, args[1]));
       case "publish-trusting" -> publishTrusting(args[2], args[1]);
+      case "wait-in-listener" -> System.out.println(failureOfWaiting(args[1]));
+      case "publish-past-a-full-pool" -> System.out.println(seqPastARefusedTask(args[1]));
+      case "publish-beside-pinned-callbacks" -> System.out.println(seqBesidePinnedCallbacks(args[1]));
       default -> throw new IllegalArgumentException(args[0]);
     }
   }
@@ -36,6 +42,43 @@ final class JavaUses {
       own.complete(subscription);
       return cursor.join();
     }
+  }
+
+  private static String failureOfWaiting(String address) {
+    var subscriber = TopicSubscriber.to(address).build();
+    var index = subscriber.subscribe(TOPIC, "0", _ -> subscriber.subscribe(TOPIC + 2, "0", _ -> {}).started().join());
+    CompletableFuture.delayedExecutor(30, TimeUnit.SECONDS).execute(() -> System.exit(1));
+    try (subscriber) {
+      return index.done().handle((_, failure) -> String.valueOf(failure)).join();
+    }
+  }
+
+  private static long seqPastARefusedTask(String address) throws Exception {
+    var tasks = new AtomicInteger();
+    Executor pool =
+        task -> {
+          if (tasks.getAndIncrement() == 0) throw new RejectedExecutionException();
+          Thread.startVirtualThread(task);
+        };
+    var http = HttpClient.newBuilder().executor(pool).build();
+    return Publisher.to(address).httpClient(http).build().publish(TOPIC, "1").get(30, TimeUnit.SECONDS).seq();
+  }
+
+  /** A callback that spins keeps its carrier, as one that blocks in synchronized does on Java 21. */
+  private static long seqBesidePinnedCallbacks(String address) throws Exception {
+    System.setProperty("jdk.virtualThreadScheduler.parallelism", "1");
+    var publisher = Publisher.to(address).build();
+    var main = Thread.currentThread();
+    var isPinned = new CompletableFuture<Void>();
+    publisher
+        .publish(TOPIC, "1")
+        .thenRun(
+            () -> {
+              isPinned.complete(null);
+              while (Thread.currentThread() != main && main.isAlive()) Thread.onSpinWait();
+            });
+    isPinned.get(30, TimeUnit.SECONDS);
+    return publisher.publish(TOPIC + 2, "1").get(10, TimeUnit.SECONDS).seq();
   }
 
   private static int valuesGivenUpTo(long lastSeq, String address) {

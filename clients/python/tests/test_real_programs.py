@@ -259,3 +259,20 @@ def test_a_replay_is_over_at_its_last_event_though_the_socket_has_since_closed()
             return events.caught_up
 
     assert asyncio.run(play())
+
+
+def test_a_watch_from_past_the_head_gets_the_newest_value():
+    async def handle(socket):
+        async for text in socket:
+            if json.loads(text)["type"] == "watch":
+                place = {"topic": "a/b", "epoch": "e", "seq": 1, "head": 1}
+                await socket.send(json.dumps({"type": "watching", **place}))
+                await socket.send(json.dumps({"type": "value", **place, "data": 7}))
+
+    async def play():
+        async with serve(handle, "127.0.0.1", 0) as server, asyncio.timeout(5):
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            async with Lantern(url) as lantern:
+                return (await anext(lantern.watch("a/b", cursor="e-9"))).data
+
+    assert asyncio.run(play()) == 7

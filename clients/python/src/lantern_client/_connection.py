@@ -14,6 +14,8 @@ _STABLE_S = 10
 _MOST_PATIENCE = 16
 _CLOSE_TOO_LARGE = 1009
 _CLOSE_UNAUTHORIZED = 4401
+_NO_TOKEN = "no token was sent"
+"""Such a reason is no verdict on the token, which a stalled socket has yet to deliver."""
 _TOKEN_TOO_LARGE = "the token is over 32 KiB; grant patterns, such as 'lisbon/acme/*', not lists"
 
 
@@ -80,6 +82,8 @@ class Connection:
             await session.run(patience=min(_MOST_PATIENCE, 2 ** max(0, self._timeouts - 1)))
         except ConnectionClosed as closed:
             if not closed.rcvd or closed.rcvd.code not in (_CLOSE_UNAUTHORIZED, _CLOSE_TOO_LARGE):
+                raise
+            if token and closed.rcvd.reason.startswith(_NO_TOKEN):
                 raise
             self._shared.tokens.refused(session.token)
             self._refusals += 1

@@ -15,7 +15,7 @@ from ._values import Event, NoValue, Reset, Status
 
 T = TypeVar("T")
 
-_CURSOR = r"(?a)0|\w{1,64}-\d{1,19}"
+_CURSOR = r"(?a)0|\w{1,64}-(0|[1-9]\d{0,18})"
 _MAX_LAST = 1_000
 _MAX_TOPIC_BYTES = 255
 _TOPICS_PER_CONNECTION = 1_000

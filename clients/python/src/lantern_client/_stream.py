@@ -109,6 +109,8 @@ class Stream:
 class WatchStream(Stream):
     """Holds only the newest value, so a slow application skips those that are out of date."""
 
+    _has_had_value = False
+
     def receive(self, frame: Frame) -> None:
         epoch = frame["epoch"]
         held_epoch, _, held = (self.cursor or "").partition("-")
@@ -118,7 +120,8 @@ class WatchStream(Stream):
             return
         seq = frame["seq"]
         # A value that expires is followed by `no_value` with the same number.
-        if seq < held_seq:
+        # The application's own cursor may be one that the home never issued.
+        if seq < held_seq and self._has_had_value:
             raise self._distrust(f"sent value {seq}")
         if frame["type"] == "value":
             item: Item = Event(self.topic, seq, f"{epoch}-{seq}", frame["data"], frame[DATA_TEXT])
@@ -126,6 +129,7 @@ class WatchStream(Stream):
             item = NoValue(self.topic, seq, f"{epoch}-{seq}", frame["reason"])
         while self.items:
             self.take()
+        self._has_had_value = True
         self._put(item)
         self._begin(epoch, seq, self._head if epoch == self._epoch else seq)
 

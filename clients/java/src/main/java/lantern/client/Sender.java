@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -106,8 +107,22 @@ final class Sender {
     }
   }
 
+  /** Giving up on an HTTP/2 request leaves its connection in use, though that may be dead. */
+  private static HttpRequest.Builder requestTo(URI uri) {
+    return HttpRequest.newBuilder(uri).version(HttpClient.Version.HTTP_1_1);
+  }
+
+  /** The application's client may refuse at once, as when its executor is full. */
+  private CompletableFuture<HttpResponse<byte[]>> begin(HttpRequest request) {
+    try {
+      return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
   private static HttpRequest.Builder postOf(URI replica, CountedBody body) {
-    return HttpRequest.newBuilder(replica).header("Content-Type", "application/json").POST(body);
+    return requestTo(replica).header("Content-Type", "application/json").POST(body);
   }
 
   private Reply post(Route route, URI replica, List<Pending> events) throws InterruptedException {
@@ -145,7 +160,7 @@ final class Sender {
       throws InterruptedException {
     // A request's own timeout ends with the headers, and a replica can stall after those.
     long startMillis = Moment.now().steadyMillis();
-    var exchange = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    var exchange = begin(request);
     try {
       var response = exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
       route.answered(body.bytes(), Moment.now().steadyMillis() - startMillis);
@@ -222,7 +237,7 @@ final class Sender {
 
   private List<String> homesOf(URI uri, long timeoutMillis)
       throws IOException, InterruptedException {
-    var request = HttpRequest.newBuilder(uri);
+    var request = requestTo(uri);
     if (token != null) token.authorize(request);
     var response = answerTo(request.build(), timeoutMillis);
     return Wire.homes(response.statusCode(), response.body());
@@ -230,7 +245,7 @@ final class Sender {
 
   private HttpResponse<byte[]> answerTo(HttpRequest request, long timeoutMillis)
       throws IOException, InterruptedException {
-    var exchange = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    var exchange = begin(request);
     try {
       return exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {

@@ -3,6 +3,7 @@ package lantern.client;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class SocketSession implements AutoCloseable {
   static final int HEARTBEAT_SECONDS = 2;
   private static final long TICK_MILLIS = 100;
+
+  /** The socket reads only a little ahead, and needs a moment to bring what has arrived. */
+  private static final long REFILL_MILLIS = 2;
 
   /** A longer time between two looks at the socket shows that this process was paused. */
   private static final long LONGEST_TICK_MILLIS = 1_000;
@@ -35,6 +39,7 @@ final class SocketSession implements AutoCloseable {
   private final Map<String, Integer> leaving = new HashMap<>();
 
   private final Set<String> homes = new HashSet<>();
+  private final Set<ValueReader> withValues = new LinkedHashSet<>();
   private @Nullable Thread renewal;
   private boolean isAccepted;
 
@@ -76,9 +81,26 @@ final class SocketSession implements AutoCloseable {
 
   /** Handles frames for one tick, or until it is woken. Returns how long it has been silent. */
   long serve() throws IOException, InterruptedException {
+    try {
+      receiveForATick();
+      return silenceMillis;
+    } finally {
+      deliverValues();
+    }
+  }
+
+  /** A watcher gets only the last of the values that came while its listener was busy. */
+  private void deliverValues() {
+    if (withValues.isEmpty()) return;
+    withValues.forEach(ValueReader::deliverNewest);
+    withValues.clear();
+    countedAtMillis = steadyMillis();
+  }
+
+  private void receiveForATick() throws IOException, InterruptedException {
     long untilMillis = steadyMillis() + TICK_MILLIS;
     do {
-      var text = socket.next(TICK_MILLIS);
+      var text = socket.next(withValues.isEmpty() ? TICK_MILLIS : REFILL_MILLIS);
       if (text == null || text.isEmpty()) {
         long nowMillis = steadyMillis();
         silenceMillis += Math.min(nowMillis - countedAtMillis, LONGEST_TICK_MILLIS);
@@ -89,7 +111,6 @@ final class SocketSession implements AutoCloseable {
       receive(new ServerFrame(text));
       countedAtMillis = steadyMillis();
     } while (countedAtMillis < untilMillis);
-    return silenceMillis;
   }
 
   private static long steadyMillis() {
@@ -116,8 +137,12 @@ final class SocketSession implements AutoCloseable {
       case "event", "subscribed", "reset", "watching", "value", "no_value" -> {
         var reader = readerOf(frame);
         if (reader != null) reader.receive(frame);
+        if (reader instanceof ValueReader watch) withValues.add(watch);
       }
-      case "error" -> refused(frame);
+      case "error" -> {
+        deliverValues();
+        refused(frame);
+      }
       case "ping" ->
           silenceMillis = -frame.optionalNumber("next_bytes").orElse(0) / SLOWEST_BYTES_PER_MILLI;
       case "unsubscribed" ->
@@ -129,6 +154,7 @@ final class SocketSession implements AutoCloseable {
       }
       case "seal" -> seals.put(frame.text("home"), frame.text("seal"));
       case "status" -> {
+        deliverValues();
         var home = frame.text("home");
         homes.add(home);
         settings.report(new HomeLag(home, frame.text("state"), frame.optionalNumber("lag_ms")));

@@ -24,6 +24,9 @@ final class SocketThread extends Thread {
   private static final int CLOSE_TOO_LARGE = 1009;
   private static final int CLOSE_UNAUTHORIZED = 4401;
 
+  /** Such a reason is no verdict on the token, which a stalled socket has yet to deliver. */
+  private static final String NO_TOKEN = "no token was sent";
+
   final List<URI> addresses;
   private final TopicSubscriber.Settings settings;
   private final Map<String, String> seals;
@@ -49,6 +52,7 @@ final class SocketThread extends Thread {
     this.settings = settings;
     this.seals = seals;
     readers.put(first.topic(), first);
+    first.feeder = this;
     setDaemon(false);
   }
 
@@ -64,6 +68,7 @@ final class SocketThread extends Thread {
       boolean isFree = earlier == null ? readers.size() < MAX_TOPICS : earlier.hasEnded();
       if (readers.isEmpty() || !isFree) return false;
       readers.put(reader.topic(), reader);
+      reader.feeder = this;
     }
     var session = current;
     if (session != null) session.wake();
@@ -103,7 +108,9 @@ final class SocketThread extends Thread {
       settings.report(e);
     } catch (IOException e) {
       int code = e instanceof TextSocket.ClosedByReplica closed ? closed.code : 0;
-      if (code == CLOSE_UNAUTHORIZED) tokenRefused(String.valueOf(e.getMessage()));
+      boolean isLate =
+          settings.tokens() != null && String.valueOf(e.getMessage()).startsWith(NO_TOKEN);
+      if (code == CLOSE_UNAUTHORIZED && !isLate) tokenRefused(String.valueOf(e.getMessage()));
       else if (code == CLOSE_TOO_LARGE) tokenRefused("the token is over 32 KiB");
       // One failure is routine. From the second in a row, each address's is told once.
       else if (failures > 0 && explained.add(address)) {

@@ -13,9 +13,12 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
     void run() throws Exception;
   }
 
+  /** The thread of its socket, once it has one. */
+  volatile @Nullable Thread feeder;
+
   private final String topic;
   private final Consumer<SubscribeException> onError;
-  private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private final CompletableFuture<Void> started = new SocketFuture<>(() -> feeder);
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final AtomicBoolean ended = new AtomicBoolean();
 
@@ -23,6 +26,9 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
   private final Object calling = new Object();
 
   private volatile @Nullable String cursor;
+
+  /** It is then done once that call has returned, and its cursor has moved. */
+  private boolean isClosedByListener;
 
   /** Refusals since the last answer. */
   int failures;
@@ -76,6 +82,11 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
     synchronized (Thread.currentThread() instanceof SocketThread ? this : calling) {
       if (!wasOpen) return;
     }
+    if (Thread.holdsLock(calling)) isClosedByListener = true;
+    else announceClose();
+  }
+
+  private void announceClose() {
     started.completeExceptionally(new SubscribeException("closed", topic + " was closed"));
     done.complete(null);
   }
@@ -104,6 +115,7 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
       error.initCause(e);
       fail(error);
     }
+    if (isClosedByListener) announceClose();
   }
 
   void fail(SubscribeException error) {

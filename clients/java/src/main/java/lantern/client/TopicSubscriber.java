@@ -141,7 +141,7 @@ public final class TopicSubscriber implements AutoCloseable {
     if (!topic.matches("\\P{Cs}{1,255}")) {
       throw new SubscribeException("bad_topic", "a topic is valid Unicode, of 1 to 255 bytes");
     }
-    if (cursor != null && !cursor.matches("0|\\w{1,64}-\\d{1,19}")) {
+    if (cursor != null && !cursor.matches("0|\\w{1,64}-(0|[1-9]\\d{0,18})")) {
       throw new SubscribeException("bad_cursor", "\"" + cursor + "\" is not 0, or like k3x9-42");
     }
   }

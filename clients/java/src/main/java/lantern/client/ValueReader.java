@@ -2,12 +2,13 @@ package lantern.client;
 
 import java.util.Map;
 
-/** Checks that a watch's numbers never fall within an epoch. */
+/** Checks that a watch's numbers never fall within an epoch, and holds its newest value. */
 final class ValueReader extends TopicReader {
   private final long everyMillis;
   private final ValueListener listener;
   private String epoch = "";
   private long seq;
+  private Runnable newest = () -> {};
 
   ValueReader(String topic, long everyMillis, ValueListener listener) {
     super(topic, null, listener::onError);
@@ -34,10 +35,16 @@ final class ValueReader extends TopicReader {
     var place = epoch + "-" + seq;
     if (frame.text("type").equals("value")) {
       var value = new ReceivedEvent(topic(), seq, place, frame.text("data"));
-      deliver(place, () -> listener.onValue(value));
+      newest = () -> deliver(place, () -> listener.onValue(value));
     } else {
       var none = new NoValue(topic(), seq, place, frame.text("reason"));
-      deliver(place, () -> listener.onNoValue(none));
+      newest = () -> deliver(place, () -> listener.onNoValue(none));
     }
+  }
+
+  void deliverNewest() {
+    var due = newest;
+    newest = () -> {};
+    due.run();
   }
 }

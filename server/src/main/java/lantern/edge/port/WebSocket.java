@@ -367,6 +367,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   }
 
   private static Refusal noToken() {
+    // The libraries tell this from a refusal of their token by its first four words.
     String advice = "no token was sent; send an auth frame first, within 10 s";
     return new Refusal(ErrorCode.UNAUTHORIZED, advice);
   }

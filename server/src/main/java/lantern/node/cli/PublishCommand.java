@@ -1,11 +1,13 @@
 package lantern.node.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.LineNumberReader;
 import java.io.PrintStream;
+import java.nio.charset.CharacterCodingException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -103,8 +105,15 @@ final class PublishCommand implements Callable<Integer> {
 
   /** One at a time, so that nothing is stored after an event that failed. */
   private boolean storeInput(Publisher publisher, @Nullable Duration keepFor) throws IOException {
-    var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
-    for (String line; (line = lines.readLine()) != null; ) {
+    // Each line is decoded by itself, so that a bad one does not fail those before it.
+    var lines = new LineNumberReader(new InputStreamReader(System.in, ISO_8859_1));
+    for (String bytes; (bytes = lines.readLine()) != null; ) {
+      String line;
+      try {
+        line = UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+      } catch (CharacterCodingException e) {
+        throw new IOException("line " + lines.getLineNumber() + " is not UTF-8", e);
+      }
       var event = new Event(topic, line, null, null, writer, keepFor);
       if (!line.isBlank() && !store(() -> publisher.publish(event))) return false;
     }

@@ -1,6 +1,6 @@
-// Open bugs of the libraries. Each test asserts the promise, and moves to its suite once it holds.
+// Rules that concern only some of the libraries, or that one of them still breaks.
 
-import { deepEqual, equal, ok } from 'node:assert/strict';
+import { deepEqual, equal, match, ok } from 'node:assert/strict';
 import { once } from 'node:events';
 import { createSecureServer } from 'node:http2';
 import type { AddressInfo } from 'node:net';
@@ -29,11 +29,20 @@ async function open(t: TestContext, { command }: Library, settings: Partial<Sett
 describe('several libraries', { concurrency: 4 }, () => {
   for (const library of named('python', 'java', 'go')) {
     const rule = `${library.name}: a socket that never got the token ends no subscription`;
-    test(rule, bug('valid-token-ends-as-unauthorized'), async (t) => {
+    test(rule, async (t) => {
       const { server, client } = await open(t, library, { token: signToken('secret', 3_600, {}) });
       server.emit(TOPIC, 1);
       server.authSteps.push(({ peer }) => peer.socket.close(4401, 'no token was sent'));
       deepEqual(await client.subscribe(TOPIC, { cursor: '0' }).outline(1), ['event 1']);
+    });
+
+    test(`${library.name}: a cursor with a leading zero stops no other topic`, async (t) => {
+      const { server, client } = await open(t, library, {});
+      server.emit(TOPIC, 1);
+      server.emit(`${TOPIC}2`, 1);
+      const odd = client.subscribe(`${TOPIC}2`, { cursor: 'e-01' });
+      deepEqual(await client.subscribe(TOPIC, { cursor: '0' }).outline(1), ['event 1']);
+      deepEqual(await odd.outline(1), ['error bad_cursor']);
     });
   }
 
@@ -84,14 +93,31 @@ describe('java', { concurrency: 3, skip: named('java').length === 0 }, () => {
   };
 
   const ofCursor = 'once a subscription is done, its cursor covers the last event';
-  test(ofCursor, bug('java-cursor-lacks-last-event-after-done'), async (t) => {
+  test(ofCursor, async (t) => {
     const server = await ScriptedServer.start(t);
     server.emit(TOPIC, 1);
     equal(await run('close-in-listener', `${server.addresses[0]}`), 'e-1');
   });
 
+  test('a listener that would wait for its own thread is told so', async (t) => {
+    const server = await ScriptedServer.start(t);
+    server.emit(TOPIC, 1);
+    match(await run('wait-in-listener', `${server.addresses[0]}`), /cannot wait/);
+  });
+
+  test("an event is stored though the application's executor refuses a task", async (t) => {
+    const server = await ScriptedServer.start(t);
+    equal(await run('publish-past-a-full-pool', `${server.addresses[0]}`), '1');
+  });
+
+  const ofCarriers = 'callbacks that keep every carrier thread hold up no publish';
+  test(ofCarriers, bug('java-21-callbacks-deadlock-the-publisher'), async (t) => {
+    const server = await ScriptedServer.start(t);
+    equal(await run('publish-beside-pinned-callbacks', `${server.addresses[0]}`), '1');
+  });
+
   const ofWatch = 'a watch skips the values that a slow listener has missed';
-  test(ofWatch, bug('java-watch-skips-nothing-for-a-slow-listener'), async (t) => {
+  test(ofWatch, async (t) => {
     const server = await ScriptedServer.start(t);
     const place = { topic: TOPIC, epoch: 'e' };
     server.askSteps.push(({ peer }) =>
@@ -105,7 +131,7 @@ describe('java', { concurrency: 3, skip: named('java').length === 0 }, () => {
   });
 
   const ofHttp2 = 'a publisher with its own HttpClient leaves a silent connection';
-  test(ofHttp2, bug('java-keeps-a-dead-http2-connection'), async (t) => {
+  test(ofHttp2, async (t) => {
     const request = 'req -x509 -newkey rsa:2048 -nodes -keyout - -subj /CN=site -addext';
     const pem = await output(ROOT, 'openssl', [
       ...request.split(' '),
