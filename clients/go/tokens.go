@@ -109,12 +109,16 @@ func (t *tokens) refused(used token) {
 	}
 }
 
+// renewIfDue returns the renewal to wait for. There is none while the token in hand is good.
 func (t *tokens) renewIfDue() <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.renewable() && t.renewal == nil && time.Now().After(t.renewAt) {
 		t.renewal = make(chan struct{})
 		go t.renew()
+	}
+	if time.Until(t.expiresAt) > time.Second {
+		return nil
 	}
 	return t.renewal
 }

@@ -276,3 +276,34 @@ def test_a_watch_from_past_the_head_gets_the_newest_value():
                 return (await anext(lantern.watch("a/b", cursor="e-9"))).data
 
     assert asyncio.run(play()) == 7
+
+
+@known_bug("parked-replay-is-reset")
+def test_a_pause_does_not_lose_a_replay_whose_events_have_since_expired():
+    async def handle(socket):
+        has_expired = False
+        async for text in socket:
+            request = json.loads(text)
+            place = {"topic": request.get("topic"), "epoch": "e", "seq": 0, "head": 20}
+            frames = [{"type": f"{request['type']}d", **place}]
+            if request["type"] == "subscribe" and request["topic"] == "a/b":
+                event = {"type": "event", **place, "data": "x" * 100_000}
+                frames += [{**event, "seq": seq} for seq in range(1, 21)]
+                if has_expired:
+                    frames = [{"type": "reset", **place, "seq": 20, "reason": "expired"}]
+                has_expired = True
+            for frame in frames:
+                await socket.send(json.dumps(frame))
+
+    async def play():
+        async with serve(handle, "127.0.0.1", 0) as server, asyncio.timeout(10):
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            async with (
+                Lantern(url) as lantern,
+                lantern.subscribe("a/quiet"),
+                lantern.subscribe("a/b", cursor="0") as events,
+            ):
+                await asyncio.sleep(1)
+                return [(await anext(events)).seq for _ in range(20)]
+
+    assert asyncio.run(play()) == list(range(1, 21))
