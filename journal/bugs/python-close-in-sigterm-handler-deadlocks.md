@@ -8,7 +8,9 @@
 
 **Fix.** There is one lock, and it is reentrant. Every blocking call waits on a condition of it (`Latch`), which lets it go however deeply it is held. `Dispatcher.add` makes no call between its check and its changes, so a handler never sees half of them. A first version covered only `close`; a handler that publishes hung in the same way.
 
-By our reading, a signal can still land in the few instructions for which the standard library holds a `Future`'s own lock, in the application's `result()`. That has not been seen.
+A second tester found that this fix had a fault of its own. A handler that raised inside `submit` left events queued with no turn asked for, and later calls took that turn for due. A flag that is set last now says whether one is.
+
+**Still open,** as `python-handler-deadlocks-on-logging`. The signal may land while its thread holds a lock that is not the library's, such as that of a logging handler, to which httpx writes on the sending thread. No wait of ours can let that go.
 
 **Test.** `test_a_signal_handler_may_close_a_publisher_in_the_middle_of_submit`.
 

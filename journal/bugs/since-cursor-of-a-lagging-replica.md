@@ -11,3 +11,5 @@
 **Test.** `MovingHistoryTest.norDoesTheCursorThatALaggingReplicaGivesForIt`.
 
 **Cost.** A cut-off region refuses a `since` that lies after the cut began. It still serves every page that has an event. Asking for "since now" takes as long as the replica's lag.
+
+**What a second tester found.** The first fix missed a topic that had no event yet, which takes a shorter way. Its waiting requests also kept their room for a page, so that others could be refused. Both are mended.

@@ -307,3 +307,44 @@ def test_a_pause_does_not_lose_a_replay_whose_events_have_since_expired():
                 return [(await anext(events)).seq for _ in range(20)]
 
     assert asyncio.run(play()) == list(range(1, 21))
+
+
+def test_a_submit_that_is_interrupted_stops_no_later_one(home):
+    program = """
+import contextlib, sys
+from lantern_client import Publisher
+
+def interrupt(frame, event, _):
+    if frame.f_code.co_name == "call_soon_threadsafe":
+        raise KeyboardInterrupt
+
+publisher = Publisher(sys.argv[1], timeout=2)
+publisher.publish("a/b", 1)
+sys.setprofile(interrupt)
+with contextlib.suppress(KeyboardInterrupt):
+    publisher.submit("a/b", 2)
+    sys.exit("it was never interrupted")
+publisher.submit("a/b", 3).result()
+"""
+    run(home, program)
+    assert home.stored[-1] == 3
+
+
+@known_bug("python-handler-deadlocks-on-logging")
+def test_a_signal_handler_may_close_a_publisher_in_the_middle_of_logging(home):
+    program = """
+import logging, signal, sys
+from lantern_client import Publisher
+
+class Interrupted(logging.Handler):
+    def emit(self, record):
+        if record.name == "root":
+            publisher.submit("a/b", 1)
+            signal.raise_signal(signal.SIGTERM)
+
+logging.basicConfig(level=logging.INFO, handlers=[Interrupted()])
+publisher = Publisher(sys.argv[1], timeout=2)
+signal.signal(signal.SIGTERM, lambda *_: publisher.close())
+logging.info("working")
+"""
+    run(home, program)

@@ -65,13 +65,14 @@ class Dispatcher:
         self._orders = 0
         self._progress = asyncio.Event()
         self._lock = lock
-        """Guards the three fields below."""
+        """Guards the four fields below."""
+        self._is_turn_due = False
         self._is_closed = False
         self._inbox: list[Draft] = []
         self._added_bytes = 0
         self._settled_bytes = 0
 
-    def add(self, drafts: Sequence[Draft], cost: int, *, is_awaited: bool = False) -> None:
+    def add(self, drafts: Sequence[Draft], cost: int) -> None:
         with self._lock:
             pending_bytes = self._added_bytes - self._settled_bytes
             if pending_bytes + cost > self._settings.max_pending_bytes:
@@ -79,12 +80,13 @@ class Dispatcher:
             # A signal handler may close or flush at any call, so none comes between these steps.
             if self._is_closed:
                 raise LanternError("closed", "this publisher has been closed")
-            is_first = not self._inbox
             self._added_bytes += cost
             self._inbox += drafts
-            if is_first or is_awaited:  # All that is added before the loop's turn shares a request.
+            if not self._is_turn_due:  # All that is added before that turn shares a request.
                 with suppress(RuntimeError):  # A handler has sent these, and closed the loop.
                     self.loop.call_soon_threadsafe(self._advance)
+                # Only now, since a handler may have raised, or may have had the turn taken.
+                self._is_turn_due = self._inbox != []
 
     async def carry_out(self, order: Order) -> None:
         addresses = Addresses(self._settings.directory.urls_of(order.home))
@@ -109,6 +111,7 @@ class Dispatcher:
     def _advance(self) -> None:
         with self._lock:
             drafts, self._inbox = self._inbox, []
+            self._is_turn_due = False
         for draft in drafts:
             name = home_of(draft.topic)
             (self._homes.get(name) or self._open_home(name)).backlog.add(draft)

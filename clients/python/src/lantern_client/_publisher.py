@@ -38,7 +38,7 @@ class Publisher(PublisherBase):
         _require_may_block()
         group = Group(self._lock)
         group.add(topic, data, options, self._settings.timeout)
-        self._add(group.drafts, group.cost, is_awaited=True)
+        self._add(group.drafts, group.cost)
         [result] = group.wait()
         if isinstance(result, LanternError):
             raise result
@@ -70,7 +70,7 @@ class Publisher(PublisherBase):
             while group := upcoming:
                 for draft in group.drafts:
                     draft.allow(self._settings.timeout)
-                self._add(group.drafts, group.cost, is_awaited=True)
+                self._add(group.drafts, group.cost)
                 try:
                     upcoming = next(groups, None)  # It is encoded while this one is on its way.
                 finally:
@@ -118,10 +118,10 @@ class Publisher(PublisherBase):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _add(self, drafts: list[Draft], cost: int, *, is_awaited: bool = False) -> None:
+    def _add(self, drafts: list[Draft], cost: int) -> None:
         with self._lock:
             self._require_open()
-            (self._dispatcher or self._start()).add(drafts, cost, is_awaited=is_awaited)
+            (self._dispatcher or self._start()).add(drafts, cost)
 
     def _carry_out(self, order: Order) -> None:
         _require_may_block()

@@ -146,7 +146,8 @@ record Histories(
     if (isValue && head.seq() == 0) {
       exchange.answer(value(new Frame.NoValue(topic, head, Frame.Absence.UNUSED), standing));
     } else if (!isValue && after.equals(head)) {
-      exchange.answer(page(topic, List.of(), after, head, standing, false));
+      if (!hasReachedTheStart(asked, standing)) awaitTheStart(asked, exchange);
+      else exchange.answer(page(topic, List.of(), after, head, standing, false));
     } else {
       var read =
           isValue
@@ -188,18 +189,22 @@ record Histories(
         || System.currentTimeMillis() - lagMillis(standing).getAsLong() >= sinceMillis;
   }
 
-  private void awaitTheStart(Call call) {
-    var standing = freshness.of(call.asked.topic.home());
-    if (hasReachedTheStart(call.asked, standing)) {
-      admission.historyPages.release(call.claim);
-      fetch(call.asked, call.exchange);
-    } else if (standing.cutOff()
-        || System.nanoTime() - call.asked.arrivedNanos >= AHEAD_MAX_NANOS) {
+  /** It holds no room meanwhile, so that waiting requests get no other refused. */
+  private void awaitTheStart(Asked asked, Exchange exchange) {
+    var standing = freshness.of(asked.topic.home());
+    if (hasReachedTheStart(asked, standing)) {
+      fetch(asked, exchange);
+    } else if (standing.cutOff() || System.nanoTime() - asked.arrivedNanos >= AHEAD_MAX_NANOS) {
       String advice = "this replica's copy has yet to reach that time; retry, or ask the home";
-      call.exchange.answer(HttpReply.of(new Refusal(ErrorCode.NOT_READY, advice)));
+      exchange.answer(HttpReply.of(new Refusal(ErrorCode.NOT_READY, advice)));
     } else {
-      loop.schedule(() -> awaitTheStart(call), AHEAD_POLL_MILLIS, MILLISECONDS);
+      loop.schedule(() -> awaitTheStart(asked, exchange), AHEAD_POLL_MILLIS, MILLISECONDS);
     }
+  }
+
+  private void awaitTheStart(Call call) {
+    admission.historyPages.release(call.claim);
+    awaitTheStart(call.asked, call.exchange);
   }
 
   private boolean isStillAt(Cursor head, Topic topic) {

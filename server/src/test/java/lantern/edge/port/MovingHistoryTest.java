@@ -84,6 +84,15 @@ class MovingHistoryTest {
   }
 
   @Test
+  void aLaggingReplicaGivesNoCursorForATopicThatItKnowsNothingOf() throws IOException {
+    try (var empty = new Port()) {
+      empty.isCutOff = true;
+      String path = "/v1/history?topic=" + BOARD + "&since=" + System.currentTimeMillis();
+      empty.connect().request("GET " + path).expect(503, "not_ready");
+    }
+  }
+
+  @Test
   void norDoesTheCursorThatALaggingReplicaGivesForIt() throws IOException {
     port.isCutOff = true;
     long sinceMillis = System.currentTimeMillis();
