@@ -1,7 +1,5 @@
 # A second upgrade from 0.5.0 brings back old settings
 
-**Open.**
-
 **Found by** a model that was testing the operator's tools, on real processes.
 
 **How it shows.**
@@ -15,6 +13,10 @@
 
 **Cause.** Step 2 writes `in-force.yaml`. Release 0.5.0 neither updates nor deletes it, and the next upgrade believes it.
 
-**Why it is not fixed.** Distrusting every record at feature level 1 would let a restart in the trial hour apply a pending typo, which is worse. A fix needs proof that 0.5.0 has run on the folder since the record was written, and none has been built.
+**Fix.** That release writes the other replicas' names into the folder's identity, and this one now takes them out. If they are back, and are newer than a record that this release wrote, the folder counts as one of 0.5.0.
 
-**Test.** `FormerConfigTest.aRecordFromBeforeAnUpgradeWasTakenBackUndoesNoLaterChange`, which is marked. It stages a folder at level 1 that is newer than its record, and does not run 0.5.0.
+**Not chosen.** The marked test went by the record's date alone. A copy of a folder changes dates, and would then have applied a pending `retention`.
+
+**Test.** `FormerConfigTest`, which now writes the identity as 0.5.0 does.
+
+**Cost.** None. A cluster of one replica has no other names, so its old settings still come back as pending.

@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,11 +23,13 @@ import lantern.base.config.ConfigRecord;
 import lantern.base.config.ConfigRecord.Basis;
 import lantern.base.config.LiveConfig;
 import lantern.base.config.PeerConfig;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
 import lantern.base.topic.Freshness.Standing;
 
 /**
  * Gives each host a config file, which its process follows as a server does. It requires that no
- * file takes a voter away, and that none deletes anything or widens a list before an order.
+ * file takes a voter away, and {@link SettingsJudge} does the rest.
  */
 public final class ConfigFiles {
   private static final long REVIEW_NANOS = Duration.ofSeconds(2).toNanos();
@@ -40,21 +40,18 @@ public final class ConfigFiles {
   private final World world;
   private final Map<Host, Supplier<Config>> files = new HashMap<>();
   private final Map<Host, LiveConfig> lives = new HashMap<>();
-  private final Map<Region, Config> firstFiles = new HashMap<>();
+  final SettingsJudge judge;
   private final Set<Host> silenced = new HashSet<>();
-  private final List<Config> ordered = new ArrayList<>();
-
-  /** How many of the orders each host is past. Those excuse nothing more there. */
-  private final Map<Host, Integer> spent = new HashMap<>();
-
-  private final IdentityHashMap<ConfigRecord, Integer> spentInRecord = new IdentityHashMap<>();
-  private final Map<Host, Config> lastKnown = new HashMap<>();
+  private final Set<Host> unwritable = new HashSet<>();
+  private final Map<Host, ConfigRecord> records = new HashMap<>();
+  private final Map<Host, Long> logsReadAtNanos = new HashMap<>();
 
   /** Whom each replica reached at its last review. Any other greets it on coming into reach. */
   private final Map<Host, Set<Program>> linked = new HashMap<>();
 
   public ConfigFiles(World world) {
     this.world = world;
+    this.judge = new SettingsJudge(world);
   }
 
   public Config listing(Collection<Machine> listed, Duration retention) {
@@ -106,24 +103,22 @@ public final class ConfigFiles {
 
   /** What a replica's folder records. */
   public ConfigRecord record(Machine machine) {
-    var record = lives.get(machine).told().record();
-    spentInRecord.put(record, spent.getOrDefault(machine, 0));
-    return record;
+    return records.get(machine);
   }
 
   /** As on a folder with that record. */
   public void start(Host host, Config file, ConfigRecord former) {
     var self = Optional.of(host.id).filter(_ -> host instanceof Machine);
     var live = new LiveConfig(former, file, host.region, self, answersAtStart(host, file));
-    if (self.isPresent()) firstFiles.putIfAbsent(host.region, file);
-    if (spentInRecord.get(former) instanceof Integer then) spent.put(host, then);
-    judge(host, former, live.inForce().record());
     lives.put(host, live);
     give(host, () -> file);
     if (host instanceof Machine machine) {
+      judge.started(machine, former, live.inForce().record());
+      records.put(host, former);
+      store(host, live.inForce().record());
       machine.ownFile = live.get().topology();
       if (machine.start().isUp()) {
-        if (machine.process.disk.wasSuspect()) live.distrustRecord();
+
         machine.process.disk.keepUnlistedWhile(live::isLost);
         putInForce(machine.process, live.inForce().record());
       }
@@ -133,6 +128,20 @@ public final class ConfigFiles {
     }
     var process = host.running();
     world.time.after(world.random.nextLong(REVIEW_NANOS), () -> review(process, live));
+  }
+
+  private boolean store(Host host, ConfigRecord record) {
+    if (unwritable.contains(host) || record.basis() == Basis.LOST) return false;
+    var basis = record.isKnown() ? Basis.KNOWN : record.basis();
+    records.put(
+        host, new ConfigRecord(record.config(), basis, record.version(), record.narrowings()));
+    return true;
+  }
+
+  /** Its record cannot be written until the result is run. */
+  public Runnable failWrites(Machine machine) {
+    unwritable.add(machine);
+    return () -> unwritable.remove(machine);
   }
 
   /** A simulated replica is built with the world's times, and has had no turn yet. */
@@ -164,12 +173,39 @@ public final class ConfigFiles {
 
   /** The same, if the command reaches only these. */
   public void apply(Config file, List<Machine> reached) {
-    ordered.add(file);
-    lives.forEach((host, live) -> spendOrders(host, live.get()));
+    judge.ordered(file);
     for (var it : reached) {
-      if (it.isUp() && lives.containsKey(it))
-        lives.get(it).apply(file.id(), world.time.nowNanos() / 1_000_000);
+      if (it.isUp() && lives.containsKey(it)) lives.get(it).apply(file.id());
     }
+  }
+
+  /** The whole command, which repeats its order until it can exit with 0. */
+  public void applyUntilDone(Config file) {
+    world.runUntil("a sound file is taken up", () -> allListed(file, it -> it.file().equals(file)));
+    world.runUntil(
+        "an order is carried out",
+        () -> {
+          if (isApplied(file)) return true;
+          apply(file);
+          world.runFor(Duration.ofMillis(500));
+          return false;
+        });
+  }
+
+  /** Whether the command would exit with 0. */
+  public boolean isApplied(Config file) {
+    return allListed(file, it -> it.file().equals(file) && it.pending().isEmpty());
+  }
+
+  private boolean allListed(Config file, Predicate<LiveConfig.InForce> test) {
+    return file.replicas().stream()
+        .map(it -> world.machine(it.id()))
+        .allMatch(it -> it.isUp() && test.test(inForce(it)));
+  }
+
+  /** The newest settings that a home has committed. */
+  public HomeSettings logged(Region home) {
+    return judge.logged(home);
   }
 
   /** Its questions and its answers are lost until the result is run. Its other links work. */
@@ -192,7 +228,10 @@ public final class ConfigFiles {
   }
 
   private Optional<PeerConfig> answerOf(Machine machine) {
-    return Optional.of(lives.get(machine).told()).filter(it -> it.record().basis() != Basis.LOST);
+    var told = lives.get(machine).told();
+    long ageNanos = world.time.nowNanos() - logsReadAtNanos.getOrDefault(machine, 0L);
+    return Optional.of(ageNanos < PeerConfig.AGES_AFTER.toNanos() ? told : told.aged())
+        .filter(it -> it.record().basis() != Basis.LOST);
   }
 
   private List<Machine> inReach(Host asker, List<Config.Replica> among) {
@@ -207,8 +246,18 @@ public final class ConfigFiles {
   private void review(Program process, LiveConfig live) {
     if (process.hasEnded()) return;
     if (process instanceof Instance) hearGreetings(process.host, live);
-    process.input(() -> live.review(files.get(process.host), new Judged(process, live)));
+    process.input(
+        () -> {
+          if (!waitsForItsFloor(process))
+            live.review(files.get(process.host), new Judged(process, live));
+        });
     world.time.after(REVIEW_NANOS, () -> review(process, live));
+  }
+
+  /** A server's main thread would wait for that write. Here one thread plays both. */
+  private static boolean waitsForItsFloor(Program process) {
+    return process instanceof Instance it
+        && it.replica.levels().storedFloor().isBelow(it.replica.levels().floor());
   }
 
   private void hearGreetings(Host host, LiveConfig live) {
@@ -219,53 +268,6 @@ public final class ConfigFiles {
       live.greeted(peer.id, OptionalLong.of(lives.get(peer).digest()));
     }
     linked.put(host, now);
-  }
-
-  /** A record that becomes known is also held against the last one that its host knew. */
-  private void judge(Host host, ConfigRecord from, ConfigRecord to) {
-    var open = ordered.subList(spent.getOrDefault(host, 0), ordered.size());
-    if (from.basis() != Basis.LOST || to.basis() == Basis.LOST) {
-      requireNoDeletion(from.config(), to.config(), open);
-    }
-    if (from.basis() == to.basis()) requireNoWidening(from.config(), to.config(), open);
-    if (to.basis() == Basis.KNOWN
-        && host instanceof Machine
-        && lastKnown.put(host, to.config()) instanceof Config known
-        && from.basis() != Basis.KNOWN) {
-      requireNoDeletion(known, to.config(), open);
-      requireNoWidening(known, to.config(), open);
-    }
-    spendOrders(host, to.config());
-  }
-
-  private void spendOrders(Host host, Config inForce) {
-    spent.merge(host, ordered.lastIndexOf(inForce) + 1, Math::max);
-  }
-
-  private static void requireNoDeletion(Config from, Config to, List<Config> orders) {
-    var after = to.topology();
-    var removed = from.topology().regions().stream().filter(it -> !after.has(it)).toList();
-    boolean isShorter = to.retention().compareTo(from.retention()) < 0;
-    Predicate<Config> explains =
-        it ->
-            (!isShorter || it.retention().equals(to.retention()))
-                && removed.stream().noneMatch(it.topology()::has);
-    Judge.require(
-        (!isShorter && removed.isEmpty()) || orders.stream().anyMatch(explains),
-        "a config file deletes nothing before an order");
-  }
-
-  private void requireNoWidening(Config from, Config to, List<Config> orders) {
-    for (var home : from.topology().regions()) {
-      for (var region : to.topology().regionsKeeping(home)) {
-        Predicate<Config> allows = it -> it.residency().allows(region, home);
-        Judge.require(
-            allows.test(from)
-                || orders.stream().anyMatch(allows)
-                || (ordered.isEmpty() && allows.test(firstFiles.getOrDefault(home, from))),
-            "no list widens before an order");
-      }
-    }
   }
 
   private static InetSocketAddress address(Machine machine, int port) {
@@ -284,6 +286,22 @@ public final class ConfigFiles {
     @Override
     public Set<ReplicaId> voters() {
       return process instanceof Instance it ? it.replica.allVoters() : Set.of();
+    }
+
+    @Override
+    public List<LoggedSettings> logs() {
+      logsReadAtNanos.put(process.host, world.time.nowNanos());
+      return process instanceof Instance it ? it.replica.settings().read(it.nowNanos()) : List.of();
+    }
+
+    @Override
+    public void propose(HomeSettings next) {
+      ((Instance) process).replica.settings().propose(next, process.nowNanos());
+    }
+
+    @Override
+    public boolean store(ConfigRecord record) {
+      return ConfigFiles.this.store(process.host, record);
     }
 
     @Override
@@ -312,7 +330,7 @@ public final class ConfigFiles {
     public void adopt(ConfigRecord taken) throws IOException {
       var next = taken.config();
       if (process instanceof Instance it) {
-        judge(it.machine, live.inForce().record(), taken);
+        judge.changed(it.machine, live.inForce().record(), taken);
         var voters = it.report().groups().stream().flatMap(group -> group.voters().stream());
         Judge.require(
             voters.filter(it.topology::has).allMatch(next.topology()::has),

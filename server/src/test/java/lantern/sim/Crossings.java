@@ -224,7 +224,7 @@ final class Crossings {
   }
 
   private boolean keeps(Instance process, Copy copy) {
-    return process.keeps(lanes.get(copy.slice.laneKey()).home());
+    return process.topology.keeps(process.host.region, lanes.get(copy.slice.laneKey()).home());
   }
 
   private boolean holds(Instance process, Copy copy) {

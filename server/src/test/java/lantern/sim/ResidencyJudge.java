@@ -62,7 +62,7 @@ public final class ResidencyJudge implements Watcher {
   public void requireCleanDisks() {
     for (var machine : world.machines) {
       for (var home : world.topology.regions()) {
-        if (machine.process.keeps(home)) continue;
+        if (!machine.isUp() || machine.process.keeps(home)) continue;
         world.runUntil(
             "no disk holds a home that its region does not keep: " + home + " on " + machine,
             () -> filesOf(home, machine).isEmpty());

@@ -155,6 +155,7 @@ public final class Seeds {
       case "files" -> Seeds::runWithFileFaults;
       case "strays" -> Seeds::runWithStrays;
       case "configs" -> Reconfigurations::run;
+      case "settings" -> Amendments::run;
       case "residency" -> Borders::run;
       case "rollbacks" -> Rollbacks::run;
       case "small-disks" -> SmallDisks::run;

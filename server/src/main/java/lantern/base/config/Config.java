@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lantern.base.cluster.ColumnOrder;
 import lantern.base.cluster.LaneCounts;
@@ -133,6 +134,11 @@ public record Config(
 
   public Config with(Residency other) {
     return with(retention, maxHold, lanes, replicas, other);
+  }
+
+  Config without(Predicate<Region> isGone) {
+    var left = replicas.stream().filter(it -> !isGone.test(it.region())).toList();
+    return with(retention, maxHold, lanes, left, residency);
   }
 
   /** With those settings of another that a data folder records. */

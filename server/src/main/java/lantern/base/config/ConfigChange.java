@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -56,27 +57,35 @@ record ConfigChange(Config from, Config to) {
         "the file lacks the voters " + dropped + "; list them, or run `lantern members remove`");
   }
 
+  /**
+   * The new config with the voters that it lacks put back, in place of their regions' newcomers.
+   *
+   * @param isHeard a home that is not may have other voters by now, so its newcomers stay
+   */
+  Config withVoters(Set<ReplicaId> voters, Predicate<Region> isHeard) {
+    var before = from.topology();
+    var next = to.topology();
+    var lacked =
+        from.replicas().stream()
+            .filter(it -> voters.contains(it.id()) && next.has(it.region()) && !next.has(it.id()))
+            .toList();
+    var homes = lacked.stream().map(Config.Replica::region).filter(isHeard).toList();
+    var replicas = new ArrayList<>(to.replicas());
+    replicas.removeIf(
+        it -> homes.contains(it.region()) && !before.has(it.id()) && !voters.contains(it.id()));
+    var taken = replicas.stream().flatMap(Config.Replica::addresses).toList();
+    lacked.stream().filter(it -> it.addresses().noneMatch(taken::contains)).forEach(replicas::add);
+    replicas.sort(Comparator.comparingInt(it -> next.regions().indexOf(it.region())));
+    return to.with(to.retention(), to.maxHold(), to.lanes(), List.copyOf(replicas), to.residency());
+  }
+
   /** What an order would do. */
   List<String> pending() {
     return Stream.concat(deletions().stream(), residency().widenings().stream()).toList();
   }
 
-  boolean narrows() {
-    return !residency().deletions().isEmpty();
-  }
-
   boolean widens() {
     return !residency().widenings().isEmpty();
-  }
-
-  /** The names in {@link OrderStamps} of all that is {@link #pending}. */
-  List<String> orderedSettings() {
-    var all = new ArrayList<String>();
-    if (to.retention().compareTo(from.retention()) < 0) all.add(OrderStamps.RETENTION);
-    if (to.maxHold().compareTo(from.maxHold()) < 0) all.add(OrderStamps.MAX_HOLD);
-    Stream.concat(removedRegions().stream(), residency().homes().stream())
-        .forEach(home -> all.add(OrderStamps.settingOf(home)));
-    return all;
   }
 
   /** Whether {@link #held} has an answer. */
@@ -101,13 +110,15 @@ record ConfigChange(Config from, Config to) {
       all.add(
           falls("max_hold", Config::maxHold) + ": events held longer for an absent region expire");
     }
-    for (var region : removedRegions()) {
-      all.add(
-          "the region %s is removed: every event and topic of that home is deleted"
-              .formatted(region));
-    }
+    removedRegions().forEach(region -> all.add(removal(region)));
     all.addAll(residency().deletions());
     return all;
+  }
+
+  static String removal(Region region) {
+    return LiveConfig.REMOVAL
+        + region
+        + " is removed: every event and topic of that home is deleted";
   }
 
   /** The homes that a region would no longer keep, whether they are removed or narrowed. */

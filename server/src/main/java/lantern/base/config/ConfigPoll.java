@@ -32,6 +32,8 @@ final class ConfigPoll {
   private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
   private final int few;
   private int turn;
+  private int samples;
+  private boolean isSampleDue;
 
   /**
    * @param toTellAll a replica's own region. In any other, a few answers are enough.
@@ -42,6 +44,7 @@ final class ConfigPoll {
     this.few = few;
     this.toTellAll = toTellAll;
     this.turn = firstTurn;
+    this.samples = firstTurn;
   }
 
   /**
@@ -57,6 +60,12 @@ final class ConfigPoll {
     answered.clear();
   }
 
+  /** Has the next round ask one replica of each region, though it has answered before. */
+  void askSomeAgain() {
+    isSampleDue = true;
+    samples++;
+  }
+
   /** Asks those of these replicas that are due, and gives the answers since the last round. */
   List<PeerConfig> round(
       Config config, List<Config.Replica> among, long digest, LiveConfig.Subject subject) {
@@ -68,6 +77,7 @@ final class ConfigPoll {
         due.put(id, new Digests(digest, greetings.getOrDefault(id, 0L)));
       }
     }
+    isSampleDue = false;
     if (!due.isEmpty()) {
       subject.ask(
           config,
@@ -78,7 +88,7 @@ final class ConfigPoll {
     }
     var answers = new ArrayList<PeerConfig>();
     while (replies.poll() instanceof Reply(var answer, var askedAt)) {
-      if (toTellAll.isEmpty() || !answer.awaitsItsHome()) answered.put(answer.id(), askedAt);
+      answered.put(answer.id(), askedAt);
       answers.add(answer);
     }
     return answers;
@@ -90,8 +100,11 @@ final class ConfigPoll {
             && ids.stream().filter(id -> wasTold(id, digest)).count() >= few;
     var inTurn = new ArrayList<>(ids);
     Collections.rotate(inTurn, turn);
+    var sample = isSampleDue ? ids.get(Math.floorMod(samples, ids.size())) : null;
     return inTurn.stream()
-        .filter(id -> hasNews(id, digest) || !(areEnoughTold || wasTold(id, digest)))
+        .filter(
+            id ->
+                id.equals(sample) || hasNews(id, digest) || !(areEnoughTold || wasTold(id, digest)))
         .limit(few)
         .toList();
   }

@@ -3,17 +3,24 @@ package lantern.base.config;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 
-/** What a replica has in force, and on what grounds. */
-public record ConfigRecord(Config config, OrderStamps orders, Basis basis) {
+/**
+ * What a replica has in force, and on what grounds. It goes by this until it has heard the logs.
+ *
+ * @param version that of its home's {@link HomeSettings} when it last obeyed them, or 0
+ * @param narrowings how many orders narrowed a list under 0.6.0
+ */
+public record ConfigRecord(Config config, Basis basis, long version, int narrowings) {
   /** The {@code retention} and {@code max_hold} of a replica that cannot tell what they are. */
   static final Duration UNKNOWN_TIME = Duration.ofDays(4000);
 
@@ -27,16 +34,18 @@ public record ConfigRecord(Config config, OrderStamps orders, Basis basis) {
     /** It is only the file's word, which may be stale, or may still wait for an order. */
     ASSUMED,
 
-    /** Its region formed with it, or it came from an order or from a replica that knew. */
-    KNOWN
+    /** It was in force when the replica last ran, or is that of a replica that knew. */
+    KNOWN,
+    /** This process has held it against its home's log. It is stored as known. */
+    CONFIRMED
   }
 
   public static ConfigRecord known(Config config) {
-    return new ConfigRecord(config, OrderStamps.NONE, Basis.KNOWN);
+    return new ConfigRecord(config, Basis.KNOWN, 0, 0);
   }
 
   static ConfigRecord assumed(Config config) {
-    return new ConfigRecord(config, OrderStamps.NONE, Basis.ASSUMED);
+    return new ConfigRecord(config, Basis.ASSUMED, 0, 0);
   }
 
   /** For a folder that 0.5.0 may have written. That release kept every home, and no record. */
@@ -52,23 +61,95 @@ public record ConfigRecord(Config config, OrderStamps orders, Basis basis) {
   public static ConfigRecord lost(Config file, Region own, Set<Region> onDisk) {
     var lists = new HashMap<Region, Set<Region>>();
     for (var home : file.topology().regions()) {
-      boolean isKept = onDisk.contains(home) || file.residency().allows(own, home);
-      lists.put(home, isKept && !home.equals(own) ? Set.of(own) : Set.of());
+      lists.put(home, onDisk.contains(home) && !home.equals(own) ? Set.of(own) : Set.of());
     }
     var closed = new Residency(Map.copyOf(lists), Set.of());
     var config = file.with(UNKNOWN_TIME, UNKNOWN_TIME, file.lanes(), file.replicas(), closed);
-    return new ConfigRecord(config, OrderStamps.NONE, Basis.LOST);
+    return new ConfigRecord(config, Basis.LOST, 0, 0);
   }
 
   /** For a gateway or an empty folder: the file, less what its region's replicas hold back. */
   public static ConfigRecord inherited(Config file, Region own, List<PeerConfig> peers) {
-    var held = file;
-    for (var peer : peers) {
-      if (!peer.region().equals(own)) continue;
-      var change = new ConfigChange(peer.config(), held);
-      if (change.movesAnIdOutside(own).isEmpty()) held = change.held();
+    var neighbours = peers.stream().filter(it -> it.region().equals(own)).toList();
+    return neighbours.stream().anyMatch(it -> it.record().isKnown())
+        ? assumed(file).taught(own, neighbours)
+        : assumed(heldBack(file, neighbours.stream().map(PeerConfig::record).toList()));
+  }
+
+  /** What the others' records tell a replica that no log has told anything. */
+  ConfigRecord taught(Region own, List<PeerConfig> peers) {
+    return isKnown() ? withNarrowingsOf(peers) : guided(own, peers);
+  }
+
+  /**
+   * On an empty folder only a neighbour's record will do, since other regions may have taken a mere
+   * draft of a new region's settings. No record makes a replica that lost its own delete a copy.
+   */
+  private ConfigRecord guided(Region own, List<PeerConfig> peers) {
+    var guides =
+        peers.stream()
+            .filter(it -> basis == Basis.LOST || it.region().equals(own))
+            .map(PeerConfig::record)
+            .filter(it -> it.isKnown() && new ConfigChange(it.config, config).isPossible())
+            .toList();
+    if (guides.isEmpty()) return this;
+    var oldest = Collections.min(guides, Comparator.comparingLong(ConfigRecord::version));
+    var timeless =
+        config.with(
+            Duration.ZERO, Duration.ZERO, config.lanes(), config.replicas(), config.residency());
+    var next = heldBack(timeless, guides);
+    if (basis == Basis.LOST) {
+      var theirs = next.residency();
+      next =
+          allowing(
+              next,
+              oldest.config.residency(),
+              (region, home) ->
+                  theirs.allows(region, home)
+                      || (region.equals(own) && config.topology().keeps(own, home)));
     }
-    return new PeerRecords(own, peers).taught(assumed(held), file);
+    return new ConfigRecord(next, Basis.KNOWN, oldest.version, oldest.narrowings);
+  }
+
+  /** Release 0.6.0 counts its orders to narrow, so that a replica can tell that it missed one. */
+  private ConfigRecord withNarrowingsOf(List<PeerConfig> peers) {
+    var older = peers.stream().filter(it -> it.logs().isEmpty()).map(PeerConfig::record).toList();
+    int most = older.stream().mapToInt(ConfigRecord::narrowings).max().orElse(0);
+    if (version > 0 || most <= narrowings) return this;
+    var newest = older.stream().filter(it -> it.narrowings == most).toList();
+    return new ConfigRecord(narrowed(config, newest), basis, version, most);
+  }
+
+  private static Config heldBack(Config file, List<ConfigRecord> records) {
+    var held = file;
+    for (var it : records) {
+      var change = new ConfigChange(it.config, held);
+      if (change.isPossible()) held = change.held();
+    }
+    return records.isEmpty() ? held : narrowed(held, records);
+  }
+
+  /** A record has no say on a region that it does not list. */
+  private static Config narrowed(Config config, List<ConfigRecord> records) {
+    var theirs = records.stream().map(it -> it.config.topology()).toList();
+    return allowing(
+        config,
+        config.residency(),
+        (region, home) ->
+            config.residency().allows(region, home)
+                && theirs.stream()
+                    .noneMatch(it -> it.has(region) && it.has(home) && !it.keeps(region, home)));
+  }
+
+  private static Config allowing(
+      Config config, Residency wording, BiPredicate<Region, Region> allows) {
+    return config.with(
+        Residency.of(
+            config.topology().regions(), allows, wording::hasList, wording.writeOnly()::contains));
+  }
+
+  public boolean isKnown() {
+    return basis == Basis.KNOWN || basis == Basis.CONFIRMED;
   }
 
   /**
@@ -76,7 +157,7 @@ public record ConfigRecord(Config config, OrderStamps orders, Basis basis) {
    * idempotency keys that a shorter one has dropped.
    */
   public Duration indexRetention() {
-    return basis == Basis.KNOWN
+    return basis == Basis.CONFIRMED
         ? config.retention()
         : Collections.max(List.of(config.retention(), LONGEST_KEY_LIFE));
   }
@@ -91,21 +172,13 @@ public record ConfigRecord(Config config, OrderStamps orders, Basis basis) {
             config.maxHold(),
             lanes,
             ResidencySettings.written(config.residency()),
-            new TreeMap<>(orders.bySetting()),
-            orders.narrowings(),
-            basis);
+            narrowings,
+            isKnown());
     return UUID.nameUUIDFromBytes(parts.toString().getBytes(StandardCharsets.UTF_8))
         .getMostSignificantBits();
   }
 
   ConfigRecord with(Config other) {
-    return new ConfigRecord(other, orders, basis);
-  }
-
-  /** After an order to put that file in force. */
-  ConfigRecord ordered(Config file, long atMillis) {
-    var change = new ConfigChange(config, file);
-    var after = orders.afterOrder(change.orderedSettings(), atMillis, change.narrows());
-    return new ConfigRecord(file, after, Basis.KNOWN);
+    return new ConfigRecord(other, basis, version, narrowings);
   }
 }

@@ -5,19 +5,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.ConfigRecord.Basis;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.Yaml;
 
@@ -35,7 +42,9 @@ public final class InForceFile {
   private static final String ASSUMED = "# assumed";
   private static final String UNPROVEN = "# unproven ";
   private static final String DISPUTED = "# disputed ";
-  private static final Pattern STAMP = Pattern.compile("(?m)^# ordered (\\S+) ([0-9]{1,18})$");
+  private static final Pattern VERSION = Pattern.compile("(?m)^# version ([0-9]{1,18})$");
+  private static final Pattern LOGGED =
+      Pattern.compile("(?m)^# (current|hearsay) (\\S+) ([0-9a-f]+)$");
 
   private final Path path;
   private @Nullable ConfigRecord saved;
@@ -47,6 +56,12 @@ public final class InForceFile {
 
   public boolean exists() {
     return Files.exists(path);
+  }
+
+  /** Whether a release after 0.6.0 wrote it before that time. Call it only if it can be read. */
+  public boolean wasVersionedBefore(FileTime time) throws IOException {
+    return Files.getLastModifiedTime(path).compareTo(time) < 0
+        && VERSION.matcher(new String(SmallFiles.read(path), UTF_8)).find();
   }
 
   /**
@@ -82,6 +97,7 @@ public final class InForceFile {
     var text = new StringBuilder();
     told.unproven().stream().map(it -> UNPROVEN + it + "\n").forEach(text::append);
     told.disputed().stream().map(it -> DISPUTED + it + "\n").forEach(text::append);
+    told.logs().stream().map(InForceFile::lineOf).forEach(text::append);
     text.append(textOf(told.record()))
         .append(BETWEEN)
         .append(textOf(ConfigRecord.known(told.file())));
@@ -101,12 +117,23 @@ public final class InForceFile {
               region,
               parts.getFirst(),
               parts.getLast().config(),
+              LOGGED.matcher(text).results().map(InForceFile::wordIn).toList(),
               homesAfter(UNPROVEN, text),
               homesAfter(DISPUTED, text)));
-    } catch (ConfigException ofLaterRelease) {
+    } catch (ConfigException | WireReader.Malformed | IllegalArgumentException ofLaterRelease) {
       LOG.log(System.Logger.Level.WARNING, "{0}; it is passed over", ofLaterRelease.getMessage());
       return Optional.empty();
     }
+  }
+
+  private static String lineOf(LoggedSettings word) {
+    String settings = HexFormat.of().formatHex(word.settings().write(new WireWriter()).toBytes());
+    return (word.isCurrent() ? "# current " : "# hearsay ") + word.home() + " " + settings + "\n";
+  }
+
+  private static LoggedSettings wordIn(MatchResult line) {
+    var settings = HomeSettings.read(new WireReader(HexFormat.of().parseHex(line.group(3))));
+    return new LoggedSettings(new Region(line.group(2)), settings, line.group(1).equals("current"));
   }
 
   private static Set<Region> homesAfter(String start, String text) {
@@ -122,17 +149,16 @@ public final class InForceFile {
     if (count.isPresent() && !count.get().text().matches("[0-9]{1,9}")) {
       throw count.get().mistake("expected a count");
     }
-    var stamps =
-        STAMP
-            .matcher(text)
-            .results()
-            .collect(
-                Collectors.toUnmodifiableMap(
-                    it -> it.group(1), it -> Long.valueOf(it.group(2)), Math::max));
     return new ConfigRecord(
         ConfigReader.read(top, ORDERS),
-        new OrderStamps(stamps, count.map(it -> Integer.valueOf(it.text())).orElse(0)),
-        text.lines().anyMatch(ASSUMED::equals) ? Basis.ASSUMED : Basis.KNOWN);
+        text.lines().anyMatch(ASSUMED::equals) ? Basis.ASSUMED : Basis.KNOWN,
+        VERSION
+            .matcher(text)
+            .results()
+            .mapToLong(it -> Long.parseLong(it.group(1)))
+            .max()
+            .orElse(0),
+        count.map(it -> Integer.valueOf(it.text())).orElse(0));
   }
 
   /**
@@ -183,16 +209,15 @@ public final class InForceFile {
     places.keySet().retainAll(regions.keySet());
     if (!places.isEmpty()) top.put("column_order", places);
     top.putAll(ResidencySettings.written(config.residency()));
-    if (record.orders().narrowings() > 0) top.put(ORDERS, record.orders().narrowings());
+    if (record.narrowings() > 0) top.put(ORDERS, record.narrowings());
     top.put("regions", regions);
     // These are required, and come last, so a record that is cut short is not valid.
     List.of("auth", "client_tls", "peer_tls").forEach(unused -> top.put(unused, "none"));
     var text =
         new StringBuilder(
             "# Written by Lantern: what this folder keeps. Do not edit it, or serve with it.\n");
-    if (record.basis() != Basis.KNOWN) text.append(ASSUMED + "\n");
-    new TreeMap<>(record.orders().bySetting())
-        .forEach((setting, stamp) -> text.append("# ordered " + setting + " " + stamp + "\n"));
+    if (!record.isKnown()) text.append(ASSUMED + "\n");
+    text.append("# version " + record.version() + "\n");
     return text + new Yaml().dump(top);
   }
 }

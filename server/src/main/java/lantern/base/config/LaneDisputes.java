@@ -14,15 +14,18 @@ import lantern.base.cluster.Region;
  * than a home.
  *
  * <p>A witness is a replica of a home that runs, or one whose count a witness has confirmed. The
- * home's own word settles the matter. Until then, any witness with another count makes a dispute.
+ * home's log settles the matter, or below level 3 its replicas' word. Until then, any witness with
+ * another count makes a dispute.
  */
 final class LaneDisputes {
   private final Region own;
+  private final KnownSettings logs;
   private final Map<Region, Integer> countsFromHomes = new HashMap<>();
   private final Set<Region> disputed = new HashSet<>();
   private final Set<Region> proven = new HashSet<>();
 
-  LaneDisputes(Region own) {
+  LaneDisputes(Region own, KnownSettings logs) {
+    this.logs = logs;
     this.own = own;
   }
 
@@ -63,6 +66,7 @@ final class LaneDisputes {
     for (var it : witnesses) {
       if (it.region().equals(home)) countsFromHomes.put(home, it.config().lanes().of(home));
     }
+    if (logs.of(home).exist()) countsFromHomes.put(home, logs.of(home).lanes());
     boolean isQuestioned =
         listing.stream().anyMatch(differs.or(it -> it.disputed().contains(home)));
     if (countsFromHomes.get(home) instanceof Integer formedWith) {

@@ -2,34 +2,38 @@ package lantern.base.config;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.ConfigRecord.Basis;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
 import lantern.base.topic.Freshness.Standing;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The config in force in one process, which follows its file. A file is taken whole or not at all,
  * except that whatever would delete events, or send them to a further region, waits for an order.
- * That comes from {@link #apply}, or from a replica that has had it ({@link PeerRecords}). It has
- * no clock or thread.
+ * {@link #apply} has the home commit that, and every replica obeys the logs ({@link
+ * KnownSettings}). It has no clock or thread.
  */
 public final class LiveConfig implements Supplier<Config> {
   /** How a refusal starts wherever operators read it. */
   public static final String REFUSES = "refuses its changed config file: ";
+
+  /** How the pending removal of a region starts. */
+  public static final String REMOVAL = "the region ";
 
   /** The most replicas of one region that a process asks at once. */
   public static final int ASKED_IN_EACH_REGION = 5;
@@ -50,6 +54,17 @@ public final class LiveConfig implements Supplier<Config> {
     /** As its clients are told. */
     Standing standing(Region home);
 
+    /** What a replica's copies of the homes' logs say. */
+    default List<LoggedSettings> logs() {
+      return List.of();
+    }
+
+    /** Has its home commit these settings, if this replica leads it and nothing has changed. */
+    default void propose(HomeSettings next) {}
+
+    /** Has a replica answer questions with what {@link #told} now gives. */
+    default void tell() {}
+
     /** Stores a replica's record for its next start. False if it could not. */
     default boolean store(ConfigRecord record) {
       return true;
@@ -68,24 +83,20 @@ public final class LiveConfig implements Supplier<Config> {
   /**
    * @param file the last that was taken
    * @param refusal why the present file is not
-   * @param isOrderUnstored a restart would lose an order that is in force
+   * @param unfinished what else waits for an order
    */
   public record InForce(
-      ConfigRecord record, Config file, Optional<String> refusal, boolean isOrderUnstored) {
+      ConfigRecord record, Config file, Optional<String> refusal, List<String> unfinished) {
     public Config config() {
       return record.config();
     }
 
     /** What the file would delete or widen, and so waits for an order. */
     public List<String> pending() {
-      var all = new ArrayList<>(new ConfigChange(config(), file).pending());
-      if (isOrderUnstored)
-        all.add("an order is not recorded, since in-force.yaml cannot be written; mend the disk");
-      return all;
+      return Stream.concat(new ConfigChange(config(), file).pending().stream(), unfinished.stream())
+          .toList();
     }
   }
-
-  private record Order(Config file, long atMillis) {}
 
   private final Region region;
   private final Optional<ReplicaId> self;
@@ -96,12 +107,16 @@ public final class LiveConfig implements Supplier<Config> {
   private final Map<Region, Integer> everLanes = new LinkedHashMap<>();
   private final Map<LaneId, Integer> everColumns = new LinkedHashMap<>();
   private volatile InForce inForce;
-  private final AtomicReference<@Nullable Order> order = new AtomicReference<>();
+  private final KnownSettings known;
+  private final SettingsProposer proposer;
 
   /** What is in force, or else what an order has decided and this process has yet to take up. */
   private ConfigRecord decided;
 
-  private OrderStamps storedOrders;
+  private Config stored;
+
+  /** What was in force before this process started, until the logs have been asked who votes. */
+  private @Nullable Config beforeStart;
 
   /** A config, or what was wrong with the file. */
   private Object lastRead;
@@ -113,9 +128,6 @@ public final class LiveConfig implements Supplier<Config> {
 
   /** Every link of this process has compared the lanes of these in its greeting. */
   private final List<Region> homesAtStart;
-
-  /** The neighbours that know no more than this replica, and have assumed the same lists. */
-  private final Set<ReplicaId> likeMinded = new HashSet<>();
 
   /** For a process that has asked no other region. */
   public LiveConfig(Config former, Config file, Region region, Optional<ReplicaId> self) {
@@ -136,33 +148,29 @@ public final class LiveConfig implements Supplier<Config> {
     this.region = region;
     this.self = self;
     this.lastRead = this.lastValid = file;
-    var known = new PeerRecords(region, peers).taught(former, file);
+    this.known = new KnownSettings(region);
+    this.proposer = new SettingsProposer(region);
+    known.hear(peers);
+    var record = self.isPresent() ? former.taught(region, peers) : former;
     // It refused such a file while it ran, and goes on as it did then.
-    var refusal = new ConfigChange(known.config(), file).movesAnIdOutside(region);
-    var taken = refusal.isEmpty() ? file : file.withRecorded(known.config());
-    this.decided = withNoOrder(known, taken);
-    this.storedOrders = former.orders();
-    this.inForce = new InForce(decided, taken, refusal, isOrderUnstored());
+    var refusal = new ConfigChange(record.config(), file).movesAnIdOutside(region);
+    var taken = refusal.isEmpty() ? file : file.withRecorded(record.config());
+    this.decided =
+        self.isPresent()
+            ? known.obeyedBy(record, taken)
+            : record.with(new ConfigChange(record.config(), taken).held());
+    this.beforeStart = this.stored = former.config();
+    this.inForce = new InForce(decided, taken, refusal, unfinished(decided));
     this.poll =
         new ConfigPoll(
             self.map(_ -> region),
             self.isPresent() ? ASKED_IN_EACH_REGION : 1,
             self.map(it -> it.name().hashCode()).orElse(0));
-    this.lanes = new LaneDisputes(region);
+    this.lanes = new LaneDisputes(region, known);
     this.homesAtStart = get().topology().regions();
     // A mere difference makes no dispute yet, since there has been no time to hear a home.
     lanes.judge(get(), peers, home -> !home.equals(region));
     noteTaken();
-  }
-
-  /**
-   * For a folder that is suspect, before its replica answers anyone. It may come from a drill,
-   * whose orders are not this cluster's.
-   */
-  public void distrustRecord() {
-    if (decided.basis() != Basis.KNOWN) return;
-    decided = ConfigRecord.assumed(decided.config());
-    inForce = new InForce(decided, inForce.file, inForce.refusal, false);
   }
 
   /** Whether it cannot tell what was in force. Safe on any thread. */
@@ -191,12 +199,18 @@ public final class LiveConfig implements Supplier<Config> {
   public PeerConfig told() {
     var unproven = get().topology().regions().stream().filter(it -> !lanes.isProven(it)).toList();
     return new PeerConfig(
-        self.orElseThrow(), region, decided, lastValid, Set.copyOf(unproven), lanes.disputed());
+        self.orElseThrow(),
+        region,
+        decided,
+        lastValid,
+        known.toTell(),
+        Set.copyOf(unproven),
+        lanes.disputed());
   }
 
   /** Stands for this process's record in its greetings. */
   public long digest() {
-    return decided.digest();
+    return decided.digest() + known.digest();
   }
 
   /** The homes that must not be served, since others count their lanes differently. */
@@ -216,13 +230,10 @@ public final class LiveConfig implements Supplier<Config> {
   /**
    * Orders what is pending in the file with that {@link Config#id}, and in no later one. False if
    * that is not the last file taken. Safe on any thread.
-   *
-   * @param atMillis the operator's wall clock. It ranks only orders that knew nothing of each
-   *     other.
    */
-  public boolean apply(String id, long atMillis) {
+  public boolean apply(String id) {
     var file = inForce.file;
-    if (file.id().equals(id)) order.set(new Order(file, atMillis));
+    if (file.id().equals(id)) proposer.order(file);
     return file.id().equals(id);
   }
 
@@ -233,8 +244,12 @@ public final class LiveConfig implements Supplier<Config> {
    * @param file throws {@link ConfigException} if it is wrong
    */
   public void review(Supplier<Config> file, Subject subject) {
+    known.read(subject.logs(), get().topology().regions());
+    // The questions then greet the others with what the logs have just shown.
+    if (self.isPresent()) decide(List.of(), subject);
     var answers = consult(subject);
     if (self.isPresent()) decide(answers, subject);
+    putBackVoters(subject);
     var homes = get().topology().regions();
     Object before = lastRead;
     lastRead = read(file);
@@ -244,6 +259,7 @@ public final class LiveConfig implements Supplier<Config> {
     else refusal = Optional.of(lastRead.toString());
     // An order does not wait for a sound file.
     if (!lastRead.equals(inForce.file)) take(inForce.file, answers, subject);
+    if (self.isPresent()) propose(subject);
     note(refusal);
     // A new home's lanes are compared at once.
     if (self.isPresent() && !homes.containsAll(get().topology().regions()))
@@ -264,6 +280,8 @@ public final class LiveConfig implements Supplier<Config> {
             ? get().replicas().stream().filter(it -> !it.id().equals(self.get())).toList()
             : get().in(region);
     var answers = poll.round(get(), among, digest(), subject);
+    known.hear(answers);
+    if (self.isPresent() && known.isInDoubt()) poll.askSomeAgain();
     var before = lanes.disputed();
     if (lanes.judge(get(), answers, home -> hears(subject, home))
         || (self.isEmpty() && awaitsReplicas(answers))) {
@@ -292,43 +310,62 @@ public final class LiveConfig implements Supplier<Config> {
   }
 
   private void decide(List<PeerConfig> answers, Subject subject) {
-    decided = new PeerRecords(region, answers).taught(decided, inForce.file);
-    if (order.getAndSet(null) instanceof Order(var file, long atMillis)
-        && file.equals(inForce.file)) {
-      decided = decided.ordered(file, atMillis);
-    }
-    if (decided.basis() == Basis.ASSUMED && isFounder(answers) && hears(subject, region)) {
-      decided = new ConfigRecord(decided.config(), decided.orders(), Basis.KNOWN);
-    }
-    if (subject.store(decided)) storedOrders = decided.orders();
+    proposer.hear(answers);
+    decided = known.obeyedBy(decided.taught(region, answers), inForce.file);
+    subject.tell();
+    if (subject.store(decided)) stored = decided.config();
   }
 
-  private boolean isOrderUnstored() {
-    return self.isPresent() && !storedOrders.equals(decided.orders());
+  private void propose(Subject subject) {
+    var file = inForce.file;
+    boolean isOrdered = proposer.isOrdered(file, known.ownLog());
+    if (!(known.ownLog().orElse(null) instanceof HomeSettings log)) return;
+    if (isOrdered) {
+      // No entry can remove these. Below level 3, a dead region would hold that level back for
+      // good.
+      Predicate<Region> isUnlogged = it -> file.in(it).isEmpty() && !log.regions().containsKey(it);
+      decided = known.obeyedBy(decided.with(decided.config().without(isUnlogged)), file);
+    }
+    var voters = get().topology().replicas(region).stream().filter(subject.voters()::contains);
+    var next =
+        isOrdered
+            ? Optional.of(new SettingsDraft(region, log, file).ordered())
+            : proposer.agreed(told(), voters.toList(), known.lastOfOwn());
+    next.filter(it -> !it.equals(log)).ifPresent(subject::propose);
   }
 
-  /** Whether every neighbour has answered that it knows no better, as in a new region. */
-  private boolean isFounder(List<PeerConfig> answers) {
-    for (var it : answers) {
-      if (it.config().residency().equals(decided.config().residency())) likeMinded.add(it.id());
-      else likeMinded.remove(it.id());
-    }
-    return likeMinded.containsAll(get().topology().neighbours(self.orElseThrow()));
+  private List<String> unfinished(ConfigRecord record) {
+    var all = new ArrayList<String>();
+    if (self.isEmpty()) return all;
+    new SettingsDraft(region, known.of(region), record.config())
+        .unlisted()
+        .forEach(it -> all.add(ConfigChange.removal(it)));
+    if (!new ConfigChange(stored, record.config()).removedRegions().isEmpty())
+      all.add("an order is not recorded, since in-force.yaml cannot be written; mend the disk");
+    return all;
+  }
+
+  /** A replica takes its file before its logs are open, so only now can it refuse that file. */
+  private void putBackVoters(Subject subject) {
+    if (beforeStart == null) return;
+    var mended =
+        new ConfigChange(beforeStart, inForce.file)
+            .withVoters(presentVoters(beforeStart, subject), home -> hears(subject, home));
+    beforeStart = null;
+    if (!mended.equals(inForce.file)) take(mended, List.of(), subject);
   }
 
   /** Gives the reason if the file is refused. */
   private Optional<String> take(Config file, List<PeerConfig> answers, Subject subject) {
     try {
       var record =
-          self.isPresent() ? withNoOrder(decided, file) : forGateway(file, answers, subject);
+          self.isPresent() ? known.obeyedBy(decided, file) : forGateway(file, answers, subject);
       if (!record.equals(inForce.record) || !file.equals(inForce.file)) {
         requirePossible(file, record.config(), subject);
         subject.adopt(record);
         boolean isNews = !file.equals(inForce.file) || !record.config().equals(get());
-        inForce = new InForce(record, file, inForce.refusal, isOrderUnstored());
+        inForce = new InForce(record, file, inForce.refusal, unfinished(record));
         if (isNews) {
-          // The file may admit what an order that others have had does.
-          if (new ConfigChange(get(), file).widens()) poll.askAllAgain();
           LOG.log(System.Logger.Level.INFO, "took up the config file {0}", file.id());
           noteTaken();
         }
@@ -363,7 +400,9 @@ public final class LiveConfig implements Supplier<Config> {
     }
     var change = new ConfigChange(get(), next);
     var objection =
-        change.needsRestart(region, self).or(() -> change.dropsVoters(presentVoters(subject)));
+        change
+            .needsRestart(region, self)
+            .or(() -> change.dropsVoters(presentVoters(get(), subject)));
     if (objection.isPresent()) throw new ConfigException(objection.get());
   }
 
@@ -371,9 +410,9 @@ public final class LiveConfig implements Supplier<Config> {
    * The copy of a home that is cut off may show voters that have long gone. It could never catch up
    * if the file that lists the present ones were refused.
    */
-  private Set<ReplicaId> presentVoters(Subject subject) {
+  private Set<ReplicaId> presentVoters(Config among, Subject subject) {
     var voters = subject.voters();
-    return get().replicas().stream()
+    return among.replicas().stream()
         .filter(it -> it.region().equals(region) || !subject.standing(it.region()).cutOff())
         .map(Config.Replica::id)
         .filter(voters::contains)
@@ -382,10 +421,6 @@ public final class LiveConfig implements Supplier<Config> {
 
   private static boolean hears(Subject subject, Region home) {
     return subject.standing(home).asOfNanos().isPresent();
-  }
-
-  private static ConfigRecord withNoOrder(ConfigRecord known, Config file) {
-    return known.with(new ConfigChange(known.config(), file).held());
   }
 
   /** A gateway gets no order. It follows once its region's replicas have carried one out. */
@@ -423,7 +458,7 @@ public final class LiveConfig implements Supplier<Config> {
   private void note(Optional<String> cause) {
     var refusal = cause.map(it -> it.substring(0, Math.min(it.length(), REFUSAL_MAX_CHARS)));
     boolean isNews = !refusal.equals(inForce.refusal);
-    inForce = new InForce(inForce.record, inForce.file, refusal, isOrderUnstored());
+    inForce = new InForce(inForce.record, inForce.file, refusal, unfinished(inForce.record));
     if (!isNews) return;
     refusal.ifPresent(it -> LOG.log(System.Logger.Level.WARNING, "{0}{1}", REFUSES, it));
   }

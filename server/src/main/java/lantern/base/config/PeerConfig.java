@@ -1,13 +1,18 @@
 package lantern.base.config;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
 
 /**
  * What a replica tells the others of its config.
  *
- * @param file the last valid one that it has read, taken up or not. Only 0.6.0 looks at it.
+ * @param file the last valid one that it has read, taken up or not
+ * @param logs its word on each home's settings. Release 0.6.0 has none.
  * @param unproven the homes for whose count of lanes it is no witness: see {@link LaneDisputes}
  * @param disputed those of them that it refuses to serve
  */
@@ -16,25 +21,30 @@ public record PeerConfig(
     Region region,
     ConfigRecord record,
     Config file,
+    List<LoggedSettings> logs,
     Set<Region> unproven,
     Set<Region> disputed) {
-  /**
-   * Whether its record is known, and its own home has taken it in since it started. A folder from a
-   * drill holds that drill's orders.
-   */
-  boolean isCredible() {
-    return record.basis() == ConfigRecord.Basis.KNOWN && !unproven.contains(region);
-  }
+  /** A replica that has not read its logs for this long, as after a pause, vouches for nothing. */
+  public static final Duration AGES_AFTER = Duration.ofSeconds(5);
 
-  boolean awaitsItsHome() {
-    return record.basis() == ConfigRecord.Basis.KNOWN && !isCredible();
+  public PeerConfig aged() {
+    var hearsay = logs.stream().map(LoggedSettings::asHearsay).toList();
+    return new PeerConfig(id, region, record, file, hearsay, unproven, disputed);
   }
 
   Config config() {
     return record.config();
   }
 
-  OrderStamps orders() {
-    return record.orders();
+  /** What it would make of its home's settings with no order. */
+  HomeSettings wish() {
+    var logged =
+        logs.stream()
+            .filter(it -> it.home().equals(region))
+            .map(LoggedSettings::settings)
+            .filter(it -> it.version() == record.version())
+            .findFirst()
+            .orElse(HomeSettings.NONE);
+    return new SettingsDraft(region, logged, file).grown(config());
   }
 }

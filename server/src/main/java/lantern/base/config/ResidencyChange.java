@@ -41,11 +41,6 @@ record ResidencyChange(Topology from, Topology to) {
         .toList();
   }
 
-  /** The homes whose lists only an order can change so. */
-  List<Region> homes() {
-    return to.regions().stream().filter(it -> widens(it) || !regionsLeaving(it).isEmpty()).toList();
-  }
-
   /**
    * Lets each region keep what it does now. It gets no other home unless both files allow that.
    *

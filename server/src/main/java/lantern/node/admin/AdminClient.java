@@ -140,10 +140,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Orders every replica that has this config file to delete what the file leaves out. */
   public void applyConfig(Optional<String> token) {
-    tellAll(
-        "/v1/config",
-        Json.write(new ApplyRequest(config.get().id(), System.currentTimeMillis())),
-        token);
+    tellAll("/v1/config", Json.write(new ApplyRequest(config.get().id())), token);
   }
 
   private void tellAll(String path, String body, Optional<String> token) {

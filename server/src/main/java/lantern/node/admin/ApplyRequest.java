@@ -6,6 +6,5 @@ import org.jspecify.annotations.Nullable;
  * The body of {@code POST /v1/config}.
  *
  * @param apply the id of the config file whose pending changes are ordered
- * @param atMs the operator's clock, so that every replica stamps the order alike
  */
-record ApplyRequest(@Nullable String apply, @Nullable Long atMs) {}
+record ApplyRequest(@Nullable String apply) {}

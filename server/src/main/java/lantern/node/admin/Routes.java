@@ -4,7 +4,6 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import lantern.base.access.Origins;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** What each path of a replica's admin port answers. */
 final class Routes implements Guard.Router {
   static final int CHANGE_MAX_BYTES = 16 * 1024;
-  private static final long ORDER_MAX_MILLIS = 1L << 48;
 
   /** Each holds a connection to every replica. */
   private static final int VIEWS_MAX_AT_ONCE = 4;
@@ -131,14 +129,11 @@ final class Routes implements Guard.Router {
       request =
           Json.read(exchange.getRequestBody().readNBytes(CHANGE_MAX_BYTES), ApplyRequest.class);
     } catch (IOException e) {
-      request = new ApplyRequest(null, null);
+      request = new ApplyRequest(null);
     }
     if (request.apply() == null)
       return AdminReply.error(400, "bad_request", "send {\"apply\": CONFIG_ID}");
-    long atMillis = Objects.requireNonNullElseGet(request.atMs(), System::currentTimeMillis);
-    if (atMillis < 0 || atMillis > ORDER_MAX_MILLIS)
-      return AdminReply.error(400, "bad_request", "at_ms is a time in milliseconds since 1970");
-    if (config.apply(request.apply(), atMillis))
+    if (config.apply(request.apply()))
       return AdminReply.json(202, Map.of("apply", request.apply()));
     return AdminReply.error(409, "refused", self + " has another config file");
   }

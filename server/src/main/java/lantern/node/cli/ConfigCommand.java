@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import lantern.base.cluster.FeatureLevel;
 import lantern.base.config.Config;
 import lantern.base.config.LiveConfig;
 import lantern.node.admin.AdminClient;
@@ -19,8 +20,11 @@ import picocli.CommandLine.Mixin;
 final class ConfigCommand {
   private static final Duration ROUND_GAP = Duration.ofMillis(500);
 
-  /** Every replica has read a changed file by then, or acted on an order. */
+  /** Every replica has read a changed file by then. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /** Every home has committed an order by then, and every replica has heard so. */
+  private static final Duration ORDER_PATIENCE = Duration.ofSeconds(20);
 
   @Command(
       description = {
@@ -33,7 +37,7 @@ final class ConfigCommand {
     Config config = configOption.load();
     try (var client = new AdminClient(config)) {
       Predicate<ReplicaState> hasFile = it -> hasTaken(it, config);
-      var answers = await(client, config, hasFile);
+      var answers = await(client, config, hasFile.and(ConfigCommand::canApply), PATIENCE, () -> {});
       var others = states(answers).filter(hasFile.negate()).toList();
       if (!others.isEmpty()) {
         others.forEach(it -> complain(it.replica(), whyNot(it, config)));
@@ -42,17 +46,18 @@ final class ConfigCommand {
         return 1;
       }
       var pending = states(answers).flatMap(it -> it.configPending().stream()).distinct().toList();
-      if (narrowsResidency(config, pending)
-          && !client.view(Credentials.forAdmin(config)).upgrade().hasFinished()) {
+      if (!states(answers).allMatch(ConfigCommand::canApply)) {
         System.err.println(
-            "lantern: nothing was applied. An earlier release would ignore residency, so first run `lantern upgrade finish`.");
+            "lantern: nothing was applied. Below feature level %d an order can only remove regions, so first run `lantern upgrade finish`."
+                .formatted(FeatureLevel.RELEASE_0_7.number()));
         return 1;
       }
       pending.forEach(what -> System.out.println("Applying: " + Terminal.oneLine(what)));
       Predicate<ReplicaState> isDone = it -> hasApplied(it, config);
       if (!pending.isEmpty()) {
-        client.applyConfig(Credentials.forAdmin(config));
-        answers = await(client, config, isDone);
+        // An order lapses if its home has no leader, or has just taken up more of the file.
+        Runnable order = () -> client.applyConfig(Credentials.forAdmin(config));
+        answers = await(client, config, isDone, ORDER_PATIENCE, order);
       }
       var left =
           answers.stream().filter(it -> it.state() == null || !isDone.test(it.state())).toList();
@@ -88,17 +93,22 @@ final class ConfigCommand {
         : "has another config file";
   }
 
-  private static boolean narrowsResidency(Config config, List<String> pending) {
-    return config.topology().regions().stream()
-        .map(LiveConfig::narrowing)
-        .anyMatch(start -> pending.stream().anyMatch(it -> it.startsWith(start)));
+  private static boolean canApply(ReplicaState replica) {
+    return replica.upgrade().level() >= FeatureLevel.RELEASE_0_7.number()
+        || replica.configPending().stream().allMatch(it -> it.startsWith(LiveConfig.REMOVAL));
   }
 
   /** Gives the answers once all that have a state are so, or patience has run out. */
-  private static List<Answer> await(AdminClient client, Config config, Predicate<ReplicaState> isSo)
+  private static List<Answer> await(
+      AdminClient client,
+      Config config,
+      Predicate<ReplicaState> isSo,
+      Duration patience,
+      Runnable beforeEachRound)
       throws InterruptedException {
-    long endNanos = System.nanoTime() + PATIENCE.toNanos();
+    long endNanos = System.nanoTime() + patience.toNanos();
     while (true) {
+      beforeEachRound.run();
       var answers =
           client.view(Credentials.forAdmin(config)).regions().stream()
               .flatMap(it -> it.replicas().stream())

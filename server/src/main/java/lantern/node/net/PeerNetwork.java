@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lantern.base.access.PeerTls;
 import lantern.base.cluster.Levels;
@@ -41,7 +42,7 @@ public final class PeerNetwork implements Network, Datagrams {
   private final Acceptor acceptor;
   private final DatagramNetwork datagrams;
   private volatile List<PeerNetwork> forGateways = List.of();
-  private volatile byte[] inForce = {};
+  private volatile Supplier<byte[]> inForce = () -> new byte[0];
 
   public PeerNetwork(
       EventLoop loop, Config config, ReplicaId self, Optional<PeerTls> tls, Inbox inbox) {
@@ -78,7 +79,7 @@ public final class PeerNetwork implements Network, Datagrams {
    *
    * @param record empty to hang up with no answer
    */
-  public void answerWith(byte[] record, long digest) {
+  public void answerWith(Supplier<byte[]> record, long digest) {
     inForce = record;
     channels.greetWith(digest);
   }
@@ -194,8 +195,9 @@ public final class PeerNetwork implements Network, Datagrams {
     public void opened(Connection connection, Greeting greeting) {
       if (greeting.isForDatagrams()) datagrams.opened(connection);
       if (greeting.purpose() == Greeting.IN_FORCE) {
-        if (inForce.length == 0) connection.close();
-        connection.send(inForce, new byte[0]);
+        byte[] answer = inForce.get();
+        if (answer.length == 0) connection.close();
+        connection.send(answer, new byte[0]);
         connection.flush();
       }
     }

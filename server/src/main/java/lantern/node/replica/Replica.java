@@ -40,6 +40,7 @@ import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topics;
 import lantern.replication.consensus.Consensus;
 import lantern.replication.consensus.Retention;
+import lantern.replication.consensus.SettingsLog;
 import lantern.replication.consensus.Witnesses;
 import lantern.replication.copying.RevocationCopier;
 import lantern.replication.health.Health;
@@ -254,6 +255,10 @@ public final class Replica {
   /** Those of every home, as far as this replica's logs show. */
   public Set<ReplicaId> allVoters() {
     return listed.voters();
+  }
+
+  public SettingsLog settings() {
+    return consensus.settings();
   }
 
   public Levels levels() {

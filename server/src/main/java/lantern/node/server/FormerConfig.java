@@ -20,7 +20,13 @@ public final class FormerConfig {
   public static ConfigRecord of(Path data, Config file, Region own, List<PeerConfig> peers)
       throws IOException {
     var record = new InForceFile(data);
-    if (record.read(file).orElse(null) instanceof ConfigRecord former) return former;
+    if (record.read(file).orElse(null) instanceof ConfigRecord former) {
+      // If an upgrade was taken back, 0.5.0 has applied its file at each start, and left the
+      // record.
+      var claim = FolderTraces.claimOfFirstRelease(data);
+      boolean isOutdated = claim.isPresent() && record.wasVersionedBefore(claim.get());
+      return isOutdated ? ConfigRecord.ofFirstLevel(file) : former;
+    }
     if (record.exists() || FeatureLevel.BASE.isBelow(FolderTraces.floor(data))) {
       return ConfigRecord.lost(file, own, FolderTraces.homes(data));
     }

@@ -42,6 +42,8 @@ import lantern.base.peer.Metronome;
 import lantern.base.peer.Service;
 import lantern.base.seal.SealDesk;
 import lantern.base.serve.ServedTopics;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness;
 import lantern.edge.delivery.Delivery;
@@ -72,6 +74,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   private final Optional<OtherColumns> others;
   private final PeerNetwork network;
   private @Nullable PeerConfig told;
+  private volatile long logsReadAtNanos;
   private final Replica replica;
   private final PublishInbox publishes;
 
@@ -132,9 +135,27 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   void speakFor(LiveConfig live) {
     var next = live.told();
     if (told == null) network.reportGreetingsTo(live::greeted);
-    if (!next.equals(told)) network.answerWith(InForceFile.answerOf(next), live.digest());
+    if (!next.equals(told)) {
+      byte[] fresh = InForceFile.answerOf(next);
+      byte[] aged = InForceFile.answerOf(next.aged());
+      network.answerWith(
+          () ->
+              System.nanoTime() - logsReadAtNanos < PeerConfig.AGES_AFTER.toNanos() ? fresh : aged,
+          live.digest());
+    }
     told = next;
     topology.dispute(live.disputedHomes());
+  }
+
+  /** Waits for the core. */
+  List<LoggedSettings> loggedSettings() {
+    var logs = core.ask(replica.settings()::read).join();
+    logsReadAtNanos = System.nanoTime();
+    return logs;
+  }
+
+  void propose(HomeSettings next) {
+    core.execute(nowNanos -> replica.settings().propose(next, nowNanos));
   }
 
   /** Waits for the core. The disk and the indexes must have every lane of the config by now. */

@@ -31,6 +31,8 @@ import lantern.base.log.Room;
 import lantern.base.meter.Meters;
 import lantern.base.serve.ServedTopics;
 import lantern.base.serve.TopicSource;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
 import lantern.base.topic.Freshness;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.Admin;
@@ -96,7 +98,7 @@ public final class Server implements LiveConfig.Subject {
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
     disk = Disk.open(data, config.cluster(), self, topology, core::wake);
     book.keepIn(addressFile);
-    if (disk.wasSuspect()) live.distrustRecord();
+
     disk.keepUnlistedWhile(live::isLost);
     record.save(live.inForce().record());
     indexes =
@@ -184,6 +186,21 @@ public final class Server implements LiveConfig.Subject {
   }
 
   @Override
+  public List<LoggedSettings> logs() {
+    return replica.loggedSettings();
+  }
+
+  @Override
+  public void propose(HomeSettings next) {
+    replica.propose(next);
+  }
+
+  @Override
+  public void tell() {
+    replica.speakFor(live);
+  }
+
+  @Override
   public boolean store(ConfigRecord decided) {
     return record.save(decided);
   }
@@ -242,8 +259,9 @@ public final class Server implements LiveConfig.Subject {
   }
 
   private void review(Supplier<Config> file) {
-    if (!isStopping) live.review(file, this);
-    replica.speakFor(live);
+    if (isStopping) return;
+    live.review(file, this);
+    tell();
     topology.dispute(live.disputedHomes());
     record.save(live.told().record());
   }

@@ -14,6 +14,7 @@ import lantern.base.peer.VoterSeats;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.seal.SealKey;
+import lantern.base.settings.HomeSettings;
 import lantern.base.topic.Epoch;
 import lantern.replication.history.Lineage;
 
@@ -45,7 +46,8 @@ record Configuration(
     LoggedLevel level,
     SealKey sealKey,
     List<Epoch> condemned,
-    Outages outages) {
+    Outages outages,
+    HomeSettings settings) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
    *     because no earlier incarnation needs ruling out: every replica took part in the election,
@@ -72,7 +74,8 @@ record Configuration(
         LoggedLevel.OF_EMPTY_LOG,
         SealKey.NONE,
         List.of(),
-        Outages.NONE);
+        Outages.NONE,
+        HomeSettings.NONE);
   }
 
   /** Earlier releases wrote fewer of the parts that follow the voters. */
@@ -87,8 +90,9 @@ record Configuration(
     var sealKey = in.hasMore() ? SealKey.read(in) : SealKey.NONE;
     List<Epoch> condemned = in.hasMore() ? in.packed(() -> new Epoch(in.int64())) : List.of();
     var outages = in.hasMore() ? Outages.read(in) : Outages.NONE;
+    var settings = in.hasMore() ? HomeSettings.read(in) : HomeSettings.NONE;
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages, settings);
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
@@ -110,11 +114,12 @@ record Configuration(
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
     out.packed(removed, id -> out.text(id.name())).number(changes);
     level.write(out);
-    boolean hasOutages = !outages.equals(Outages.NONE);
-    boolean goesOn = hasOutages || !condemned.isEmpty();
+    boolean reachesOutages = settings.exist() || !outages.equals(Outages.NONE);
+    boolean goesOn = reachesOutages || !condemned.isEmpty();
     if (goesOn || !sealKey.equals(SealKey.NONE)) sealKey.write(out);
     if (goesOn) out.packed(condemned, it -> out.int64(it.value()));
-    if (hasOutages) outages.write(out);
+    if (reachesOutages) outages.write(out);
+    if (settings.exist()) settings.write(out);
     return out.toBytes();
   }
 
@@ -170,7 +175,8 @@ record Configuration(
         level,
         sealKey,
         condemned,
-        outages);
+        outages,
+        settings);
   }
 
   /**
@@ -181,32 +187,46 @@ record Configuration(
     changed.remove(id);
     var former = Stream.concat(removed.stream().filter(isListed), Stream.of(id)).toList();
     return new Configuration(
-        changed, absences, lineage, former, changes + 1, level, sealKey, condemned, outages);
+        changed,
+        absences,
+        lineage,
+        former,
+        changes + 1,
+        level,
+        sealKey,
+        condemned,
+        outages,
+        settings);
   }
 
   Configuration with(List<Absence> absences) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages, settings);
   }
 
   Configuration with(LoggedLevel level) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages, settings);
   }
 
   Configuration with(SealKey sealKey) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages, settings);
   }
 
   Configuration with(Outages outages) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages, settings);
+  }
+
+  Configuration with(HomeSettings settings) {
+    return new Configuration(
+        voters, absences, lineage, removed, changes, level, sealKey, condemned, outages, settings);
   }
 
   Configuration condemning(List<Epoch> epochs) {
     return new Configuration(
-        voters, absences, lineage, removed, changes, level, sealKey, epochs, outages);
+        voters, absences, lineage, removed, changes, level, sealKey, epochs, outages, settings);
   }
 
   /** For the first entry of a recovery or of a new epoch, which follows {@code last}. */
@@ -220,6 +240,7 @@ record Configuration(
         level,
         sealKey,
         condemned,
-        outages);
+        outages,
+        settings);
   }
 }

@@ -28,6 +28,7 @@ import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.WireReader;
 import lantern.base.seal.SealDesk;
+import lantern.base.settings.HomeSettings;
 import lantern.replication.health.Health;
 import lantern.replication.history.Lineage;
 import lantern.replication.history.Mandates;
@@ -130,6 +131,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         host.witnesses.ask(nowNanos);
       }
       host.formation.tick(nowNanos);
+      host.settings.tick(nowNanos);
       for (var group : groups) {
         group.stir();
         group.rivals.tick(nowNanos);
@@ -226,6 +228,15 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     host.policy.adopt(policy);
     groups.getFirst().rivals.reviewPolicy();
     if (!told.equals(host.policy.toTell())) groups.forEach(group -> group.rivals.retell());
+  }
+
+  public SettingsLog settings() {
+    return host.settings;
+  }
+
+  @Override
+  public Supplier<HomeSettings> settingsIn(Lane copy) {
+    return SettingsLog.committedIn(copy);
   }
 
   /** By what has committed in a copy of any lane. */

@@ -271,6 +271,7 @@ final class Group {
   private void adopt(Configuration next) {
     configuration = next;
     host.levels.enter(configuration.level().inForce());
+    if (host.policy.noteLogged(lane.id().number(), next.settings())) rivals.reviewPolicy();
     voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
   }
 

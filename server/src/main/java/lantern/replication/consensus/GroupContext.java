@@ -21,6 +21,7 @@ final class GroupContext {
   final Health health;
   final Retention retention;
   final RegionPolicy policy;
+  final SettingsLog settings;
   final Witnesses witnesses;
   final Levels levels;
   final Supplier<Room> room;
@@ -70,6 +71,7 @@ final class GroupContext {
     this.room = room;
     this.random = random;
     this.wallMillis = wallMillis;
+    this.settings = new SettingsLog(this);
   }
 
   boolean reaches(ReplicaId id) {

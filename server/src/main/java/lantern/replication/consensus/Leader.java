@@ -179,7 +179,10 @@ final class Leader implements Role, Appender {
   private Optional<Configuration> reviewedConfiguration(long nowNanos) {
     if (!isConfigurationDue) return Optional.empty();
     isConfigurationDue = false;
-    return membership.nextConfiguration(nowNanos).or(() -> withNewAbsences(nowNanos));
+    return membership
+        .nextConfiguration(nowNanos)
+        .or(() -> host.settings.next(group, nowNanos))
+        .or(() -> withNewAbsences(nowNanos));
   }
 
   private Optional<Configuration> withNewAbsences(long nowNanos) {

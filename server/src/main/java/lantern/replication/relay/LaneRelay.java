@@ -1,14 +1,18 @@
 package lantern.replication.relay;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
+import lantern.base.settings.HomeSettings;
 import lantern.base.topic.Epoch;
 import lantern.replication.history.Lineage;
 import lantern.replication.plan.LaneFeed;
@@ -70,6 +74,12 @@ final class LaneRelay implements Children.Host {
   private final StandIn standIn = new StandIn();
   private final DeadEpoch deadEpoch = new DeadEpoch();
 
+  private final Supplier<HomeSettings> committedSettings;
+
+  /** Other regions' links that have asked for a snapshot or a repair. */
+  private final Set<Link> farLinks = new LinkedHashSet<>();
+
+  private long upheldVersion;
   private Peers peers;
   private @Nullable Region parentRegion;
   private long pulledThrough;
@@ -78,6 +88,7 @@ final class LaneRelay implements Children.Host {
 
   LaneRelay(RelayContext context, Lane lane, RelayCounters tally, long nowNanos) {
     this.context = context;
+    this.committedSettings = context.home().settingsIn(lane);
     this.localLane = new LocalLane(lane, context.region(), nowNanos);
     this.copier = new Copier(context, localLane, nowNanos);
     this.candidacy = new Candidacy(context, localLane, copier, nowNanos);
@@ -148,10 +159,30 @@ final class LaneRelay implements Children.Host {
     return localLane.lane().isKept();
   }
 
-  /** Whether the home's residency lets that replica's region be sent the lane. */
+  /**
+   * Whether the home's residency lets that replica's region be sent the lane. A copy that holds an
+   * event from after a narrowing also holds the narrowing, so no event can outrun one.
+   */
   boolean mayGoTo(ReplicaId peer) {
-    var topology = context.topology();
-    return topology.keeps(topology.regionOf(peer), localLane.id().home());
+    var region = context.topology().regionOf(peer);
+    return context.topology().keeps(region, localLane.id().home())
+        && (region.equals(context.region()) || committedSettings.get().allows(region));
+  }
+
+  /** Whether this replica would look for some of the home's topics in the wrong lane. */
+  boolean isMiscounted() {
+    var settings = committedSettings.get();
+    return settings.exist()
+        && settings.lanes() != context.topology().lanes(localLane.id().home()).size();
+  }
+
+  /** Ends what is under way to a region that has just been barred. Call it before any sending. */
+  private void upholdList() {
+    long version = committedSettings.get().version();
+    if (version == upheldVersion) return;
+    upheldVersion = version;
+    children.refuse(peer -> !mayGoTo(peer));
+    for (var link : farLinks) if (!mayGoTo(link.peer())) link.close();
   }
 
   /** Stops taking a lane that is about to be deleted, unless the region still needs this copy. */
@@ -200,6 +231,7 @@ final class LaneRelay implements Children.Host {
   }
 
   void receive(Link link, RelayMessage.OfLane message, long nowNanos) {
+    if (context.wan().isOfOtherRegion(link.peer())) farLinks.add(link);
     switch (message) {
       case Flow flow -> {
         if (localLane.isHome() && !mayCopy(link.peer(), flow)) copier.stop(nowNanos);
@@ -280,6 +312,7 @@ final class LaneRelay implements Children.Host {
     if (localLane.isHome()) localLane.followConsensus();
     else dueNanos = intake.turn(nowNanos);
     if (hasGrown()) {
+      upholdList();
       children.stir(nowNanos);
       candidacy.noteStored();
     }
@@ -291,8 +324,10 @@ final class LaneRelay implements Children.Host {
     return dueNanos;
   }
 
-  DamageRepair repair() {
-    return repair;
+  /** Answers the requests for a repair whose entries have been loaded. */
+  void turnRepair(long nowNanos) {
+    if (!farLinks.isEmpty()) upholdList();
+    repair.turn(nowNanos);
   }
 
   void tick(long nowNanos) {
@@ -315,6 +350,7 @@ final class LaneRelay implements Children.Host {
     var next = intake.puller() instanceof Puller puller ? puller.nextParentRegion() : null;
     if (!Objects.equals(next, parentRegion)) children.announce();
     parentRegion = next;
+    farLinks.removeIf(Link::isClosed);
     outlets.tick();
     children.tick(nowNanos);
     repair.tick(nowNanos);

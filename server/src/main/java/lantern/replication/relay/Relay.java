@@ -177,7 +177,7 @@ public final class Relay implements Endpoint, Wan.Listener {
   @Override
   public long turn(long nowNanos) {
     if (nowNanos >= tickAtNanos || context.neighbourhood().hasNews()) tick(nowNanos);
-    for (var lane : lanes) lane.repair().turn(nowNanos);
+    for (var lane : lanes) lane.turnRepair(nowNanos);
     for (var lane : homeLanes) if (lane.hasGrown()) stirred.add(lane);
     if (nowNanos >= lanesDueNanos) {
       lanesDueNanos = Long.MAX_VALUE;
@@ -239,7 +239,9 @@ public final class Relay implements Endpoint, Wan.Listener {
       var localLane = lane.localLane();
       if (localLane.id().home().equals(otherHome)
           && lane.isKept()
-          && (localLane.unfedNanos(nowNanos) > patienceNanos || lane.isOutOfRoom(nowNanos))) {
+          && (localLane.unfedNanos(nowNanos) > patienceNanos
+              || lane.isOutOfRoom(nowNanos)
+              || lane.isMiscounted())) {
         return true;
       }
     }

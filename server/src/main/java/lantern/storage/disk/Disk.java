@@ -73,7 +73,7 @@ public final class Disk implements AutoCloseable {
   private final Closeable files;
   private final Origin origin;
   private final boolean wasCopy;
-  private final boolean wasSuspect;
+
   private volatile BooleanSupplier keepsUnlisted = () -> false;
   private final Column column;
   private final FloorFile floor;
@@ -127,7 +127,7 @@ public final class Disk implements AutoCloseable {
             origin.isCopy(),
             otherCopies::mendsLostFiles);
     if (origin.isCopy()) store.suspectAsCopy(() -> origin.renewIfDue(host.workers.nanoTime()));
-    wasSuspect = wasCopy || store.holdsSuspectLane();
+
     renewOrigin();
     wal.start(() -> store.syncWal() ? WHEN_WOKEN : AFTER_A_PAUSE);
     writer.start(() -> store.write() ? AT_ONCE : WHEN_WOKEN);
@@ -193,11 +193,6 @@ public final class Disk implements AutoCloseable {
   /** While this holds, no home's logs are deleted merely because that home is not listed. */
   public void keepUnlistedWhile(BooleanSupplier isInDoubt) {
     keepsUnlisted = isInDoubt;
-  }
-
-  /** Whether the folder was a copy, or had gone back or lost entries, when it was opened. */
-  public boolean wasSuspect() {
-    return wasSuspect;
   }
 
   /** Which lanes of the other homes this folder is to keep. */

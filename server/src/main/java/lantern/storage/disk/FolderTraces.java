@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Optional;
 import java.util.Set;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Region;
@@ -23,6 +25,17 @@ public final class FolderTraces {
       if (body.isPresent()) floor = floor.max(Identity.floorOf(body.get().getInt()));
     }
     return floor;
+  }
+
+  /** When 0.5.0 last claimed it, unless a release after 0.6.0 has done so since. */
+  public static Optional<FileTime> claimOfFirstRelease(Path folder) throws IOException {
+    var files = Identity.FILES.stream().map(folder.resolve(LANES)::resolve).toList();
+    for (var file : files) {
+      if (!Files.exists(file)
+          || !Identity.isOfFirstRelease(ByteBuffer.wrap(Files.readAllBytes(file))))
+        return Optional.empty();
+    }
+    return Optional.of(Files.getLastModifiedTime(files.getFirst()));
   }
 
   /** The homes of which it has a segment. */

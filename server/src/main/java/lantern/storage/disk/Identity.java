@@ -68,7 +68,9 @@ record Identity(int format, String cluster, String region, String replica, LaneC
     // A crash may have left only one copy raised, and either is enough to stop an older release.
     if (b.isPresent() && b.get().format > format) found = Math.max(found, b.get().format);
     var current = new Identity(Math.max(format, found), cluster, region, replica, counts);
-    if (holdsLogs && a.equals(b) && a.equals(Optional.of(current))) return current.inFormat(found);
+    boolean isStored = holdsLogs && a.equals(b) && a.equals(Optional.of(current));
+    if (isStored && !isOfFirstRelease(volume.readAll(FILES.getFirst())))
+      return current.inFormat(found);
     try {
       current.store(volume);
     } catch (IOException failure) {
@@ -89,6 +91,14 @@ record Identity(int format, String cluster, String region, String replica, LaneC
       volume.release(file);
       volume.syncNames();
     }
+  }
+
+  /** Release 0.5.0 lists the other replicas after the three names, whenever it finds none there. */
+  static boolean isOfFirstRelease(ByteBuffer file) {
+    return Envelope.open(file)
+        .map(body -> UTF_8.decode(body.position(body.position() + 2 * Integer.BYTES)).toString())
+        .filter(text -> text.lines().skip(3).anyMatch(line -> !line.contains("=")))
+        .isPresent();
   }
 
   /** A bad sector fails every read until it is written again. */

@@ -153,11 +153,6 @@ final class Store {
   }
 
   /** The home's lanes may lack entries that they acknowledged, so they must join again. */
-  boolean holdsSuspectLane() {
-    return homeLanes.stream()
-        .anyMatch(it -> it.hardState().isSuspect() && it.last().position() > 0);
-  }
-
   private void suspect(String reason) {
     if (homeLanes.stream().anyMatch(lane -> lane.last().position() > 0)) {
       DiskHealth.LOG.log(WARNING, "This replica must catch up before it votes: {0}", reason);

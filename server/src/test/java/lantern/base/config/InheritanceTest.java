@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -58,7 +59,8 @@ class InheritanceTest {
             .map(
                 it ->
                     InForceFile.answerOf(
-                        new PeerConfig(id, ABROAD, ConfigRecord.known(it), it, Set.of(), Set.of())))
+                        new PeerConfig(
+                            id, ABROAD, ConfigRecord.known(it), it, List.of(), Set.of(), Set.of())))
             .map(it -> InForceFile.parse(id, ABROAD, it).orElseThrow());
     return ConfigRecord.inherited(file, ABROAD, answers.toList()).config();
   }

@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 import lantern.KnownBug;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
 import lantern.base.topic.Freshness.Standing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,12 +45,16 @@ class LiveConfigTest implements LiveConfig.Subject {
   private final List<Config> adopted = new ArrayList<>();
   private final Config first;
   private LiveConfig live;
+  private HomeSettings log;
 
   LiveConfigTest(@TempDir Path folder) throws IOException {
     file = Files.writeString(folder.resolve("lantern.yaml"), FILE);
     record = new InForceFile(folder);
     first = Config.load(file);
+    log = new SettingsDraft(new Region("a"), HomeSettings.NONE, first).ordered().numbered(1);
     live = start();
+    review();
+    adopted.clear();
   }
 
   @Test
@@ -92,12 +98,15 @@ class LiveConfigTest implements LiveConfig.Subject {
     record.save(live.inForce().record());
     var before = live.inForce();
     live = start();
+    assertEquals(before.config(), live.get());
+    review();
     assertEquals(before, live.inForce());
     assertEquals(2, before.pending().size());
     assertEquals(Duration.ofHours(2), live.get().maxHold());
 
-    assertFalse(live.apply(first.id(), 1));
-    assertTrue(live.apply(Config.load(file).id(), 1));
+    assertFalse(live.apply(first.id()));
+    assertTrue(live.apply(Config.load(file).id()));
+    review();
     review();
     assertEquals(Config.load(file), live.get());
   }
@@ -105,18 +114,21 @@ class LiveConfigTest implements LiveConfig.Subject {
   @Test
   void anOrderIsSpentOnce() throws IOException {
     write(FILE.replace("1h", "1m"));
-    live.apply(Config.load(file).id(), 1);
+    live.apply(Config.load(file).id());
+    review();
     review();
     write(FILE);
+    review();
     write(FILE.replace("1h", "1m"));
     assertEquals(Duration.ofHours(1), live.get().retention());
   }
 
   @Test
   void anOrderStaysPendingUntilItIsOnDisk() throws IOException {
-    write(FILE.replace("1h", "1m"));
+    write(FILE.substring(0, FILE.indexOf("  no:")) + "retention: 1m");
     var obstacle = Files.createDirectory(file.resolveSibling("in-force.yaml.new"));
-    live.apply(Config.load(file).id(), 1);
+    live.apply(Config.load(file).id());
+    review();
     review();
     assertTrue(live.inForce().pending().getFirst().contains("cannot be written"));
 
@@ -131,6 +143,8 @@ class LiveConfigTest implements LiveConfig.Subject {
     write(FILE.replace("no:", "on:"));
     var running = live.inForce();
     live = start();
+    assertEquals(running.config(), live.get());
+    review();
     assertEquals(running, live.inForce());
     assertTrue(running.refusal().orElseThrow().contains("If no is misspelt"));
 
@@ -140,13 +154,13 @@ class LiveConfigTest implements LiveConfig.Subject {
             .replace("]:7", "]:17")
             .replace("h:8", "h:18")
             .replace("h:9", "h:19"));
-    live.apply(Config.load(file).id(), 1);
+    live.apply(Config.load(file).id());
+    review();
     review();
     assertEquals(Config.load(file), live.get());
   }
 
   @Test
-  @KnownBug("restart-takes-a-refused-file")
   void aFileThatLacksAVoterIsStillRefusedAfterARestart() throws IOException {
     write(FILE.replace("id: a2", "id: a3"));
     live = start();
@@ -158,7 +172,8 @@ class LiveConfigTest implements LiveConfig.Subject {
   @KnownBug("first-lanes-stick")
   void aRemovedRegionCanReturnWithAnotherCountOfLanes() throws IOException {
     write(FILE.substring(0, FILE.indexOf("  no:")));
-    live.apply(Config.load(file).id(), 1);
+    live.apply(Config.load(file).id());
+    review();
     review();
     write(FILE.replace("no: 2", "no: 4"));
     assertEquals(Optional.empty(), live.inForce().refusal());
@@ -190,7 +205,28 @@ class LiveConfigTest implements LiveConfig.Subject {
   }
 
   @Override
-  public void ask(Config config, List<Config.Replica> whom, Consumer<PeerConfig> answers) {}
+  public void ask(Config config, List<Config.Replica> whom, Consumer<PeerConfig> answers) {
+    var told = live.told();
+    answers.accept(
+        new PeerConfig(
+            new ReplicaId("a2"),
+            told.region(),
+            told.record(),
+            told.file(),
+            told.logs(),
+            Set.of(),
+            Set.of()));
+  }
+
+  @Override
+  public List<LoggedSettings> logs() {
+    return List.of(new LoggedSettings(new Region("a"), log, true));
+  }
+
+  @Override
+  public void propose(HomeSettings next) {
+    if (next.version() == log.version()) log = next.numbered(log.version() + 1);
+  }
 
   @Override
   public Standing standing(Region home) {

@@ -13,11 +13,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import lantern.base.cluster.Region;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
 import lantern.base.config.InForceFile;
-import lantern.base.config.OrderStamps;
 import lantern.base.config.PeerConfig;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,15 +38,31 @@ class InForceQuestionsTest {
         host -> {
           throw new UnknownHostException(host);
         };
-    var orders = new OrderStamps(Map.of("home:east", 7L), 2);
-    var record = new ConfigRecord(theirs, orders, ConfigRecord.Basis.ASSUMED);
+    var record = new ConfigRecord(theirs, ConfigRecord.Basis.ASSUMED, 7, 2);
     var west = theirs.replica(B).region();
-    var told = new PeerConfig(B, west, record, theirs, Set.of(west), Set.of(west));
+    var settings =
+        new HomeSettings(
+            7,
+            2,
+            theirs.retention(),
+            theirs.maxHold(),
+            Map.of(west, true),
+            true,
+            Map.of(new Region("north"), 3L));
+    var told =
+        new PeerConfig(
+            B,
+            west,
+            record,
+            theirs,
+            List.of(new LoggedSettings(west, settings, true)),
+            Set.of(west),
+            Set.of(west));
     var greeting = new CompletableFuture<OptionalLong>();
     var answer = new CompletableFuture<PeerConfig>();
 
     try (var b = new Loopback(theirs, B, _ -> {})) {
-      b.network.answerWith(InForceFile.answerOf(told), 1);
+      b.network.answerWith(() -> InForceFile.answerOf(told), 1);
       b.network.reportGreetingsTo((_, digest) -> greeting.complete(digest));
       new InForceQuestions(mine, A, Optional.empty(), book, failing)
           .ask(mine, 42, List.of(mine.replica(B)), answer::complete);

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -19,6 +18,7 @@ import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
 import lantern.base.config.InForceFile;
 import lantern.storage.disk.Disk;
+import lantern.storage.disk.Disks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,21 +78,39 @@ class FormerConfigTest {
     assertEquals(ConfigRecord.Basis.ASSUMED, former().basis());
   }
 
-  /**
-   * The folder was last written at level 1, as by 0.5.0. That release applies its file at each
-   * start, and leaves the record as it was.
-   */
+  /** Release 0.5.0 applies its file at each start, and leaves the record as it was. */
   @Test
-  @KnownBug("second-upgrade-brings-back-old-settings")
   void aRecordFromBeforeAnUpgradeWasTakenBackUndoesNoLaterChange() throws IOException {
+    runWithALongerRetention();
+    Disks.claimAsFirstRelease(data, "boards", "eu", "e1", "s1");
+    assertEquals(file.retention(), former().config().retention());
+  }
+
+  @Test
+  void aRecordFromAfterThatCountsWhateverItsDate() throws IOException {
+    runWithALongerRetention();
+    Disks.claimAsFirstRelease(data, "boards", "eu", "e1", "s1");
+    runWithALongerRetention();
+    assertEquals(Duration.ofHours(1), former().config().retention());
+  }
+
+  /** Release 0.6.0 leaves that claim as it finds it. */
+  @Test
+  void soDoesOneThatTheLastReleaseWrote() throws IOException {
+    runWithALongerRetention();
+    Files.writeString(record, Files.readString(record).replace("# version 0\n", ""));
+    Files.setLastModifiedTime(record, FileTime.fromMillis(0));
+    Disks.claimAsFirstRelease(data, "boards", "eu", "e1", "s1");
+    assertEquals(Duration.ofHours(1), former().config().retention());
+  }
+
+  private void runWithALongerRetention() throws IOException {
     var yaml = data.resolveSibling("lantern.yaml");
     var earlier = Config.load(Files.writeString(yaml, Files.readString(yaml).replace("5s", "1h")));
-    new InForceFile(data).save(ConfigRecord.known(earlier));
-    Files.setLastModifiedTime(record, FileTime.fromMillis(0));
     Disk.open(data, "boards", new ReplicaId("e1"), file.topology(), () -> {}).close();
     Files.createDirectories(data.resolve("index"));
-
-    assertEquals(file.retention(), former().config().retention());
+    new InForceFile(data).save(ConfigRecord.known(earlier));
+    Files.setLastModifiedTime(record, FileTime.fromMillis(0));
   }
 
   private void assertOrdersNothing() throws IOException {

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -28,6 +29,7 @@ import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.Pipe;
 import lantern.base.peer.Service;
+import lantern.base.settings.HomeSettings;
 import lantern.base.topic.Epoch;
 import lantern.replication.health.Health;
 import lantern.replication.history.Lineage;
@@ -163,6 +165,11 @@ public final class Pair {
   }
 
   private static final class Leaderless implements HomeLanes, Mandates {
+    @Override
+    public Supplier<HomeSettings> settingsIn(Lane copy) {
+      return () -> HomeSettings.NONE;
+    }
+
     @Override
     public boolean hasBranchedAway(LaneId lane, ReplicaId neighbour) {
       return false;

@@ -6,14 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
 import lantern.base.admission.Outcome;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
-import lantern.base.config.OrderStamps;
 import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
 import lantern.sim.ConfigFiles;
@@ -159,9 +157,7 @@ class PendingRetentionTest {
       BiFunction<Machine, Machine.Snapshot, Machine> bring) {
     startWithTheTypoPending(3);
     var stray = world.machines.getLast();
-    var drilled =
-        new ConfigRecord(
-            typo, new OrderStamps(Map.of("retention", 9L), 0), ConfigRecord.Basis.KNOWN);
+    var drilled = new ConfigRecord(typo, ConfigRecord.Basis.KNOWN, Integer.MAX_VALUE, 0);
     files.start(bring.apply(stray, stray.snapshot()), typo, drilled);
     assertEquals(List.of(), expiredAfterAWhile());
     assertEquals(files.record(first), files.record(stray));

@@ -8,13 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Residency;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigException;
 import lantern.base.config.ConfigRecord;
-import lantern.base.config.OrderStamps;
 import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;
 import lantern.sim.ResidencyJudge;
@@ -123,15 +121,15 @@ class OrderedListsTest {
   }
 
   @Test
-  void anOrderThatReachedOneReplicaSpreadsOverLinksThatNeverBroke() {
+  void anOrderThatReachedOnlyTheHomeSpreadsOverLinksThatNeverBroke() {
     start(world.machines, wide);
-    give(List.of(listed), narrow);
-    order(narrow, List.of(listed));
+    give(home, narrow);
+    order(narrow, home);
     assertNoLeak();
   }
 
   @Test
-  void ofTwoOrdersThatKnewNothingOfEachOtherTheLaterHolds() {
+  void anOrderThatNeverReachedTheHomeChangesNothingAndStaysPending() {
     start(world.machines, wide);
     var heal = world.isolate(List.of(listed));
     var others = allBut(List.of(listed));
@@ -142,6 +140,9 @@ class OrderedListsTest {
     give(world.machines, narrow);
     order(narrow, List.of(listed));
     heal.run();
+    world.runFor(ofSeconds(15));
+    world.machines.forEach(it -> assertEquals(wide, files.inForce(it).config()));
+    files.applyUntilDone(narrow);
     assertNoLeak();
   }
 
@@ -193,16 +194,28 @@ class OrderedListsTest {
   }
 
   @Test
-  @KnownBug("rebuilt-home-takes-a-pending-list")
   void norDoesARebuiltHome() {
     assertAPendingListIsTakenBackAfterRebuilding(home);
   }
 
   @Test
+  void norDoesOneThatHasLostItsLogToo() {
+    start(world.machines, wide);
+    give(world.machines, narrow);
+    world.judge.historyIsLost = true;
+    home.forEach(Machine::wipe);
+    home.forEach(it -> files.startWithNoRecord(it, narrow));
+    world.runFor(ofSeconds(20));
+    give(world.machines, wide);
+    world.runFor(ofSeconds(8));
+    world.machines.forEach(it -> assertEquals(wide, files.inForce(it).config()));
+  }
+
+  @Test
   void anOrderToWidenWaitsForEachReplicasOwnFile() {
     start(world.machines, narrow);
-    give(List.of(abroad), wide);
-    order(wide, List.of(abroad));
+    give(allBut(List.of(abroad)), wide);
+    order(wide, home);
     assertNoCopy();
     give(world.machines, wide);
     assertFalse(copyAfterAWhile().isEmpty());
@@ -218,7 +231,6 @@ class OrderedListsTest {
   }
 
   @Test
-  @KnownBug("events-outrun-a-narrowing")
   void noEventPassesBetweenTwoReplicasThatHaveYetToLearnOfTheOrder() {
     var heal = missAnOrderToNarrow();
     store();
@@ -228,7 +240,6 @@ class OrderedListsTest {
   }
 
   @Test
-  @KnownBug("restore-undoes-a-narrowing")
   void backupsFromBothSidesOfAnOrderLeakNothing() {
     start(world.machines, wide);
     var before = allBut(home).stream().map(files::record).toList();
@@ -245,7 +256,6 @@ class OrderedListsTest {
   }
 
   @Test
-  @KnownBug("copy-obeys-a-superseded-order")
   void aCopiedFolderObeysNoOrderThatALaterOneHasUndone() {
     start(world.machines, wide);
     give(world.machines, narrow);
@@ -263,14 +273,12 @@ class OrderedListsTest {
   }
 
   @Test
-  @KnownBug("held-stray-narrows-the-list")
   void aReplicaThatNeverHearsItsHomeGivesNoOrderOfADrill() {
     start(world.machines, wide);
     var stray = home.getLast().kill();
     world.cut(List.of(stray), home.subList(0, 2));
-    var stamps = new OrderStamps(Map.of(OrderStamps.settingOf(stray.region), 9L), 1);
-
-    files.start(stray, narrow, new ConfigRecord(narrow, stamps, ConfigRecord.Basis.KNOWN));
+    files.start(
+        stray, narrow, new ConfigRecord(narrow, ConfigRecord.Basis.KNOWN, Integer.MAX_VALUE, 1));
     world.runFor(ofSeconds(15));
 
     assertEquals(wide.residency(), files.inForce(abroad).config().residency());

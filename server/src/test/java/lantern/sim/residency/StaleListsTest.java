@@ -53,8 +53,7 @@ class StaleListsTest {
     assertTrue(files.inForce(abroad).pending().getFirst().contains("lisbon widens"));
     give(world.machines, wide);
     assertNoLeak();
-    files.apply(wide);
-    world.runFor(ofSeconds(3));
+    files.applyUntilDone(wide);
     assertTrue(world.machines.stream().allMatch(this::isWide));
   }
 
@@ -139,6 +138,7 @@ class StaleListsTest {
   private void startOn(Config file) {
     world.machines.forEach(it -> files.start(it, file));
     world.runUntil("all are ready", () -> world.machines.stream().allMatch(world::isWell));
+    world.runUntil("the home has settings", () -> files.logged(HOME).exist());
   }
 
   private void give(List<Machine> machines, Config file) {

@@ -3,6 +3,7 @@ package lantern.replication.relay.serve;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.meter.Streak;
 import lantern.replication.relay.message.RelayTiming;
@@ -94,6 +95,11 @@ public final class Children {
     if (!maySendTo(child, nowNanos)) child.refuse();
     if (message instanceof Order && !wasSubscribed && child.isSubscribed()) replaceOthers(child);
     if (!(message instanceof WanMessage.Report)) context.scheduler().add(child);
+  }
+
+  /** Sends nothing more to these pullers, not even what they have asked for. */
+  public void refuse(Predicate<ReplicaId> isBarred) {
+    for (var child : children.values()) if (isBarred.test(child.link().peer())) child.refuse();
   }
 
   /** Call it when the lane has grown. */

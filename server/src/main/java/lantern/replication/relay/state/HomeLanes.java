@@ -2,6 +2,7 @@ package lantern.replication.relay.state;
 
 import java.time.Duration;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -9,6 +10,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.log.RegionRoom;
+import lantern.base.settings.HomeSettings;
 import lantern.replication.history.Lineage;
 import lantern.replication.history.Mandates;
 
@@ -53,6 +55,9 @@ public interface HomeLanes {
    * Whether a snapshot that starts with these entries lacks what a copy of any lane has committed.
    */
   boolean contradicts(Lane copy, Entry first, Entry configuration);
+
+  /** Gives the settings at the newest committed entry of a copy of any lane, at little cost. */
+  Supplier<HomeSettings> settingsIn(Lane copy);
 
   /** That of what has committed in a copy of any lane. */
   Lineage lineageOf(Lane copy);

@@ -1,0 +1,177 @@
+package lantern.base.config;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Residency;
+import lantern.base.config.ConfigRecord.Basis;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
+
+/**
+ * What this process has learnt of each home's settings since it started, and what they make of its
+ * record. It believes only a {@linkplain LoggedSettings#isCurrent current} word.
+ */
+final class KnownSettings {
+  /** A word is current for less time than this, so an older version after it shows a restore. */
+  private static final int OVERTAKEN_REVIEWS = 6;
+
+  private record Believed(HomeSettings settings, long sinceReview) {}
+
+  private final Region own;
+  private final Map<Region, Believed> believed = new HashMap<>();
+
+  /** The newest that differs from what is believed, until a current word settles it. */
+  private final Map<Region, HomeSettings> hearsay = new HashMap<>();
+
+  private final Set<Region> doubted = new HashSet<>();
+  private List<LoggedSettings> logs = List.of();
+  private long reviews;
+
+  KnownSettings(Region own) {
+    this.own = own;
+  }
+
+  /** Takes what this replica's own copies show, once in each review. */
+  void read(List<LoggedSettings> copies, List<Region> homes) {
+    reviews++;
+    logs = copies;
+    copies.forEach(this::take);
+    believed.keySet().retainAll(homes);
+    hearsay.keySet().retainAll(homes);
+    doubted.retainAll(homes);
+  }
+
+  void hear(List<PeerConfig> answers) {
+    var words = answers.stream().flatMap(it -> it.logs().stream()).toList();
+    for (var word : words) {
+      if (!word.settings().equals(of(word.home()))) doubted.add(word.home());
+      take(word.asHearsay());
+    }
+    words.stream().filter(LoggedSettings::isCurrent).forEach(this::take);
+  }
+
+  private void take(LoggedSettings word) {
+    var home = word.home();
+    var theirs = word.settings();
+    if (!theirs.exist()) return;
+    boolean isNews = !theirs.equals(of(home));
+    if (word.isCurrent() && !isOvertaken(word)) {
+      if (isNews) believed.put(home, new Believed(theirs, reviews));
+      hearsay.remove(home);
+      doubted.remove(home);
+    } else if (isNews) {
+      hearsay.merge(home, theirs, (a, b) -> a.version() < b.version() ? b : a);
+    }
+  }
+
+  private boolean isOvertaken(LoggedSettings word) {
+    return believed.get(word.home()) instanceof Believed(var mine, long sinceReview)
+        && word.settings().version() < mine.version()
+        && reviews - sinceReview < OVERTAKEN_REVIEWS;
+  }
+
+  HomeSettings of(Region home) {
+    return believed.get(home) instanceof Believed it ? it.settings : HomeSettings.NONE;
+  }
+
+  /** What its own home's log says now. Empty while this replica is not level with it. */
+  Optional<HomeSettings> ownLog() {
+    return logs.stream()
+        .filter(it -> it.isCurrent() && it.home().equals(own))
+        .map(LoggedSettings::settings)
+        .filter(of(own)::equals)
+        .findFirst();
+  }
+
+  /** What is believed of its own home, or else what some log once said of it. */
+  HomeSettings lastOfOwn() {
+    return of(own).exist() ? of(own) : hearsay.getOrDefault(own, HomeSettings.NONE);
+  }
+
+  /** Whether a peer believes something else, and no current word has come since. */
+  boolean isInDoubt() {
+    return !doubted.isEmpty();
+  }
+
+  /** One word on each home. Only what it has read itself is current. */
+  List<LoggedSettings> toTell() {
+    var all = new TreeMap<String, LoggedSettings>();
+    for (var it : logs) if (it.settings().exist()) all.put(it.home().name(), it.asHearsay());
+    believed.forEach(
+        (home, it) -> {
+          var word = new LoggedSettings(home, it.settings, true);
+          all.put(home.name(), logs.contains(word) ? word : word.asHearsay());
+        });
+    return List.copyOf(all.values());
+  }
+
+  long digest() {
+    return believed.values().stream().mapToLong(it -> it.settings.version()).sum();
+  }
+
+  /**
+   * The record once it obeys the logs, and has taken all of the file that needs no order. Throws
+   * {@link ConfigException} if no cluster could go from the one to the other.
+   */
+  ConfigRecord obeyedBy(ConfigRecord record, Config file) {
+    // A home that has lost every disk goes on from what its log last said, as far as the file
+    // agrees.
+    var ours = record.isKnown() ? of(own) : lastOfOwn();
+    var before = new ConfigChange(withoutRemoved(record, file), file).held();
+    var lists = lists(before, file, home -> home.equals(own) ? ours : of(home));
+    boolean setsTimes = of(own).exist() || (ours.exist() && record.basis() != Basis.LOST);
+    var next =
+        setsTimes
+            ? before.with(
+                ours.retention(), ours.maxHold(), before.lanes(), before.replicas(), lists)
+            : before.with(lists);
+    boolean hasHeardAll =
+        new SettingsDraft(own, ours, next).unlisted().isEmpty()
+            && (record.basis() != Basis.LOST
+                || believed.keySet().containsAll(next.topology().regions()));
+    boolean isConfirmed = of(own).exist() && (record.isKnown() || hasHeardAll);
+    return new ConfigRecord(
+        new ConfigChange(next, file).held(),
+        isConfirmed ? Basis.CONFIRMED : record.basis(),
+        isConfirmed ? ours.version() : record.version(),
+        record.narrowings());
+  }
+
+  /** A removal is carried out once. A region that the file lists may have been added again. */
+  private Config withoutRemoved(ConfigRecord record, Config file) {
+    // A replica must start on a file that reuses the region's addresses, even with no majority.
+    var ours = new ConfigChange(record.config(), file).isPossible() ? of(own) : lastOfOwn();
+    return record
+        .config()
+        .without(
+            it ->
+                ours.removals().getOrDefault(it, -1L) >= record.version() && file.in(it).isEmpty());
+  }
+
+  /**
+   * A log is enough to bar a region. Outside the home, admitting one takes the file too, since the
+   * home may have been restored from before a narrowing.
+   */
+  private Residency lists(Config before, Config file, Function<Region, HomeSettings> logged) {
+    var had = before.residency();
+    return Residency.of(
+        before.topology().regions(),
+        (region, home) -> {
+          var settings = logged.apply(home);
+          if (!settings.exist()) return had.allows(region, home);
+          boolean needsNoFile = home.equals(own) && of(own).regions().containsKey(region);
+          return settings.allows(region)
+              && (needsNoFile || had.allows(region, home) || file.residency().allows(region, home));
+        },
+        home -> logged.apply(home).exist() ? logged.apply(home).hasList() : had.hasList(home),
+        region -> Stream.of(had, file.residency()).anyMatch(it -> it.writeOnly().contains(region)));
+  }
+}

@@ -1,0 +1,71 @@
+package lantern.base.config;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+import lantern.base.settings.HomeSettings;
+
+/** What a config file would make of a home's settings. */
+record SettingsDraft(Region home, HomeSettings logged, Config file) {
+  /** The regions that the log knows of, and the file does not list. */
+  List<Region> unlisted() {
+    return logged.regions().keySet().stream()
+        .filter(it -> file.in(it).isEmpty())
+        .sorted(Comparator.comparing(Region::name))
+        .toList();
+  }
+
+  HomeSettings ordered() {
+    var gone = new HashMap<>(logged.removals());
+    unlisted().forEach(it -> gone.put(it, logged.version()));
+    return with(file, regionsOf(file), file.residency().hasList(home), gone);
+  }
+
+  /**
+   * With no order: longer times, more regions, and a first list that bars no present keeper.
+   *
+   * @param inForce what a replica that obeys the log makes of the file
+   */
+  HomeSettings grown(Config inForce) {
+    if (!logged.exist()) return new SettingsDraft(home, logged, inForce).ordered();
+    var all = regionsOf(inForce);
+    all.putAll(logged.regions());
+    var lists = file.residency();
+    boolean gainsList =
+        lists.hasList(home) && logged.keepers().stream().allMatch(it -> lists.allows(it, home));
+    return with(inForce, all, logged.hasList() || gainsList, logged.removals());
+  }
+
+  private HomeSettings with(
+      Config times, Map<Region, Boolean> regions, boolean hasList, Map<Region, Long> removals) {
+    var newest =
+        removals.entrySet().stream()
+            .filter(it -> !regions.containsKey(it.getKey()))
+            .sorted(
+                Map.Entry.<Region, Long>comparingByValue()
+                    .reversed()
+                    .thenComparing(it -> it.getKey().name()))
+            .limit(Topology.MAX_REGIONS)
+            .collect(toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+    return new HomeSettings(
+        logged.version(),
+        times.lanes().of(home),
+        times.retention(),
+        times.maxHold(),
+        Map.copyOf(regions),
+        hasList,
+        newest);
+  }
+
+  private Map<Region, Boolean> regionsOf(Config config) {
+    var all = new HashMap<Region, Boolean>();
+    for (var it : config.replicas())
+      all.put(it.region(), config.residency().allows(it.region(), home));
+    return all;
+  }
+}

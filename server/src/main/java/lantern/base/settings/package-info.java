@@ -1,0 +1,2 @@
+/** The settings that each home keeps in its log. */
+package lantern.base.settings;

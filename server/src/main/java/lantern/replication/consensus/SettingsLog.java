@@ -1,0 +1,89 @@
+package lantern.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import lantern.base.cluster.FeatureLevel;
+import lantern.base.log.Lane;
+import lantern.base.settings.HomeSettings;
+import lantern.base.settings.LoggedSettings;
+
+/**
+ * Writes a home's settings into its lanes, and reads any home's back. The first lane's leader
+ * decides each change. Every other leader repeats it once it has committed there.
+ */
+public final class SettingsLog {
+  /** A replica proposes again in each review of its config file. */
+  private static final long PROPOSAL_NANOS = SECONDS.toNanos(2);
+
+  /** A copy that is further behind its home than this is no proof of the settings. */
+  private static final long CURRENT_NANOS = SECONDS.toNanos(5);
+
+  private final GroupContext host;
+  private final List<Lane> lanes;
+  private final List<CommittedSettings> committed;
+  private HomeSettings newest = HomeSettings.NONE;
+  private HomeSettings proposal = HomeSettings.NONE;
+  private long proposedUntilNanos = Long.MIN_VALUE;
+
+  SettingsLog(GroupContext host) {
+    var home = host.topology.regionOf(host.self);
+    this.host = host;
+    this.lanes = host.witnesses.lanes().stream().filter(it -> it.id().home().equals(home)).toList();
+    this.committed = lanes.stream().map(CommittedSettings::new).toList();
+  }
+
+  public static Supplier<HomeSettings> committedIn(Lane copy) {
+    return new CommittedSettings(copy);
+  }
+
+  public void propose(HomeSettings next, long nowNanos) {
+    if (!host.levels.allows(FeatureLevel.RELEASE_0_7)) return;
+    proposal = next;
+    proposedUntilNanos = nowNanos + PROPOSAL_NANOS;
+  }
+
+  /**
+   * The word of each first lane that is kept here. This home's is current only once all its lanes
+   * have committed the same.
+   */
+  public List<LoggedSettings> read(long nowNanos) {
+    boolean isWhole = committed.stream().map(CommittedSettings::get).distinct().count() == 1;
+    return host.witnesses.lanes().stream()
+        .filter(lane -> lane.id().number() == 0 && lane.isKept())
+        .map(
+            lane ->
+                new LoggedSettings(
+                    lane.id().home(),
+                    new CommittedSettings(lane).get(),
+                    isLevel(lane, nowNanos) && (isWhole || !lanes.contains(lane))))
+        .toList();
+  }
+
+  /** A lane that no leader has vouched for may be a drill's. */
+  void tick(long nowNanos) {
+    newest = HomeSettings.NONE;
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      var its = committed.get(lane).get();
+      if (its.version() > newest.version() && isLevel(lanes.get(lane), nowNanos)) newest = its;
+    }
+  }
+
+  /** The configuration that a lane's leader should write now, if its settings are to change. */
+  Optional<Configuration> next(Group group, long nowNanos) {
+    var present = group.configuration();
+    long version = present.settings().version();
+    if (newest.version() > version) return Optional.of(present.with(newest));
+    boolean decides = group.lane.id().number() == 0 && nowNanos < proposedUntilNanos;
+    if (!decides || proposal.version() != version) return Optional.empty();
+    // By the clock, a home that has lost its log does not give a version out again.
+    long next = Math.max(version + 1, host.wallMillis.getAsLong());
+    return Optional.of(present.with(proposal.numbered(next)));
+  }
+
+  private static boolean isLevel(Lane lane, long nowNanos) {
+    return lane.asOfNanos().isPresent() && nowNanos - lane.asOfNanos().getAsLong() < CURRENT_NANOS;
+  }
+}

@@ -1,0 +1,192 @@
+package lantern.sim.config;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.FeatureLevel;
+import lantern.base.cluster.Levels;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Residency;
+import lantern.base.config.Config;
+import lantern.base.config.ConfigRecord;
+import lantern.sim.ConfigFiles;
+import lantern.sim.Machine;
+import lantern.sim.Settings;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What a home commits of its settings, and when. */
+class LoggedSettingsTest {
+  @AutoClose
+  private final World world =
+      new World(Settings.of(3, 1, 1).withLanes(4).withRetention(ofSeconds(3), ofMinutes(30)), 1);
+
+  private final ConfigFiles files = new ConfigFiles(world);
+  private final List<Machine> voters = world.in(0);
+  private final Region home = voters.getFirst().region;
+  private final Machine abroad = world.machines.getLast();
+  private final Config first = files.listing(world.machines, ofMinutes(10));
+  private final Residency nowhere = new Residency(Map.of(home, Set.of()), Set.of());
+  private final Config drastic = files.listing(world.machines, ofMinutes(5)).with(nowhere);
+
+  @Test
+  void anOldMachineThatComesToLeadUndoesNoOrder() {
+    start(first);
+    var leader = leaderOfFirstLane();
+    var record = files.record(leader);
+    give(drastic);
+    files.applyUntilDone(drastic);
+    files.start(leader.kill(), first, record);
+    world.runUntil(
+        "it leads again", () -> world.leaders(world.topology.lanes().getFirst()).contains(leader));
+    world.runFor(ofSeconds(10));
+    assertEquals(drastic.retention(), files.logged(home).retention());
+  }
+
+  @Test
+  void aLongerTimeThatMostFilesHadTakesAnOrderToUndo() {
+    start(first);
+    give(files.listing(world.machines, ofHours(1)));
+    give(first);
+    voters.forEach(it -> assertEquals(ofHours(1), files.inForce(it).config().retention()));
+  }
+
+  @Test
+  void aHomeWithNoMajorityTakesNoOrderThenOrLater() {
+    start(first);
+    var narrow = first.with(nowhere);
+    give(narrow);
+    var heals = voters.stream().map(it -> world.isolate(List.of(it))).toList();
+    world.runFor(ofSeconds(2));
+    files.apply(narrow);
+    world.runFor(ofSeconds(10));
+    heals.forEach(Runnable::run);
+    world.runFor(ofSeconds(10));
+    assertInForce(first);
+  }
+
+  @Test
+  void aLeaderWithNoRecordExpiresByItsLog() {
+    start(first);
+    var topic = world.topics.getFirst();
+    assertTrue(world.publish(abroad, topic) instanceof Outcome.Stored);
+    // They follow no file, and have the world's three seconds in force.
+    voters.forEach(Machine::kill);
+    world.settle().runFor(ofSeconds(20));
+    assertFalse(world.judge.hasExpired(topic, 1));
+  }
+
+  @Test
+  void aHomeThatIsRestoredFromBeforeANarrowingFeedsNoRegionThatHadIt() {
+    start(first);
+    var disks = voters.stream().map(Machine::snapshot).toList();
+    var records = voters.stream().map(files::record).toList();
+    var narrow = first.with(nowhere);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    world.judge.historyIsLost = true;
+    voters.forEach(Machine::kill);
+    for (int i = 0; i < 3; i++)
+      files.start(voters.get(i).restore(disks.get(i)), narrow, records.get(i));
+    world.runFor(ofSeconds(30));
+    assertEquals(narrow, files.inForce(abroad).config());
+    assertFalse(files.isApplied(narrow));
+    files.applyUntilDone(narrow);
+  }
+
+  @Test
+  void aReplicaWithAnotherCountOfLanesIsNeverLive() {
+    start(first);
+    world.judge.historyIsLost = true;
+    var fewer = world.topology.laneCounts().with(home, 2);
+    files.silence(abroad);
+    files.startWithNoRecord(abroad.wipe(), files.listing(world.machines, ofMinutes(10), fewer));
+    world.runFor(ofSeconds(10));
+    assertTrue(abroad.process.standing(home).cutOff());
+  }
+
+  @Test
+  void anUpgradeAppliesNothingThatIsPendingAndTakesNoOrderUntilItIsFinished() {
+    startBelowTheLevel();
+    give(drastic);
+    files.apply(drastic);
+    world.runFor(ofSeconds(10));
+    finishTheUpgrade();
+    assertInForce(first);
+    files.applyUntilDone(drastic);
+  }
+
+  @Test
+  void theFirstSettingsAreNotThoseOfOneOddRecord() {
+    startBelowTheLevel();
+    var leader = leaderOfFirstLane();
+    var narrow = first.with(nowhere);
+    files.start(leader.kill(), narrow, ConfigRecord.known(narrow));
+    world.runUntil(
+        "it leads again", () -> world.leaders(world.topology.lanes().getFirst()).contains(leader));
+    finishTheUpgrade();
+    assertEquals(first, files.inForce(abroad).config());
+    give(first);
+    files.applyUntilDone(first);
+    assertTrue(files.logged(home).exist());
+  }
+
+  @Test
+  void aDeadRegionCanBeRemovedSoThatAnUpgradeCanFinish() {
+    startBelowTheLevel();
+    abroad.kill();
+    var without = files.listing(world.machines.subList(0, 4), ofMinutes(10));
+    give(without);
+    files.applyUntilDone(without);
+    finishTheUpgrade();
+    assertEquals(Set.copyOf(without.topology().regions()), files.logged(home).regions().keySet());
+  }
+
+  private void startBelowTheLevel() {
+    world.machines.forEach(
+        it -> it.release = new Levels.Release(FeatureLevel.RELEASE_0_6, ofHours(1)));
+    start(first);
+    world.machines.forEach(it -> it.kill().release = Levels.Release.THIS);
+    world.machines.forEach(it -> files.start(it, first, ConfigRecord.known(first)));
+    world.settle().runFor(ofSeconds(15));
+    assertFalse(files.logged(home).exist());
+  }
+
+  private void finishTheUpgrade() {
+    var running = world.machines.stream().filter(Machine::isUp).map(it -> it.process).toList();
+    world.runUntil(
+        "the level rises",
+        () -> {
+          running.forEach(it -> it.replica.finishUpgrade(it.nowNanos()));
+          return running.stream().allMatch(it -> it.replica.levels().allows(FeatureLevel.NEWEST));
+        });
+    world.runFor(ofSeconds(10));
+  }
+
+  private Machine leaderOfFirstLane() {
+    return world.leaders(world.topology.lanes(home).getFirst()).getFirst();
+  }
+
+  private void assertInForce(Config config) {
+    world.machines.forEach(it -> assertEquals(config, files.inForce(it).config()));
+  }
+
+  private void start(Config file) {
+    world.machines.forEach(it -> files.start(it, file));
+    world.settle().runFor(ofSeconds(15));
+  }
+
+  private void give(Config file) {
+    world.machines.forEach(it -> files.give(it, () -> file));
+    world.runFor(ofSeconds(12));
+  }
+}
