@@ -54,6 +54,10 @@ public final class Lane {
   private long drops;
   private boolean isInstalling;
   private boolean hasGivenUpItsEnd;
+  private boolean isOutdone;
+
+  /** How far the heads that were found on opening reach, if that is past the log's end. Else 0. */
+  private long foundHeadsThrough;
 
   /** An entry that could not be read here, and that another replica had trimmed, or 0. */
   private long unreadPosition;
@@ -65,7 +69,11 @@ public final class Lane {
     this.id = id;
     this.log = log;
     this.index = index;
-    clearIfHeadsAreLost();
+    if (isVoter() && isUnfinished()) foundHeadsThrough = index.wholeAtPosition();
+    if (isUnusable() && index.mayStartOver()) dropUnusable("an operator has given it up");
+    // An only voter with nobody to ask gives up lost segments on opening. A backup is kept.
+    if (index.hasGivenUpItsStart() && !log.hardState().isSuspect()) clearIfHeadsAreLost();
+    dropIfFlawedAndForeign();
     recallCommit();
   }
 
@@ -221,13 +229,55 @@ public final class Lane {
 
   /**
    * Takes word that no replica of the home holds more than this one. If this is a copy that was
-   * never finished, the rest of it is then lost for good. Returns whether the lane was dropped.
+   * never finished, the rest of it is then lost for good, and it makes way for a shorter one that
+   * is whole. Returns whether it was unfinished, and so must not lead.
    */
-  public boolean dropIfUnfinished() {
-    if (index.wholeAtPosition() <= log.last().position()) return false;
-    log.store(log.hardState().suspect());
-    drop("no whole copy of it is left");
+  public boolean yieldIfUnfinished() {
+    if (!isUnfinished()) return false;
+    if (isOutdone) dropUnusable("it cannot be finished, and a neighbour's copy is whole");
     return true;
+  }
+
+  /** Whether the log and the heads do not meet, so that no topic's number is known. */
+  public boolean isUnusable() {
+    return hasLostItsHeads() || isUnfinished();
+  }
+
+  /** The log no longer reaches back to the heads. */
+  public boolean hasLostItsHeads() {
+    return index.appliedThrough() < log.firstPosition() - 1;
+  }
+
+  /** The log ends before the heads do, as in the middle of a snapshot. */
+  private boolean isUnfinished() {
+    return index.wholeAtPosition() > log.last().position();
+  }
+
+  /** Takes word on whether a neighbour has a better copy of this home lane, which is flawed. */
+  public void noteBetterCopy(boolean isKnown) {
+    isOutdone = isKnown;
+    if (isKnown) clearIfHeadsAreLost();
+  }
+
+  /** It lacks its start, and a neighbour has that. It should not lead, so that it can be copied. */
+  public boolean awaitsRefill() {
+    return isOutdone && index.lacksItsStart();
+  }
+
+  /** It cannot be used, and it is kept because no better copy is known. */
+  public boolean isLastResort() {
+    return isUnusable() && !isOutdone;
+  }
+
+  /** Takes word that a leader has all that this copy has, and can do without its vote. */
+  public void dropForRefill() {
+    check(awaitsRefill(), "a copy gives way only to a better one");
+    drop("its start is lost here, and a neighbour has it");
+  }
+
+  /** Takes word that no neighbour has more of the lane's start. */
+  public void giveUpItsStart() {
+    if (index.lacksItsStart() && !index.isApplying()) index.giveUpItsStart();
   }
 
   /**
@@ -277,11 +327,14 @@ public final class Lane {
   }
 
   /**
-   * Whether this is a backup that was {@linkplain LaneLog#cutShortOf cut short}, and other regions
-   * may yet give the rest back. A recovery would end that, so it takes part in none meanwhile.
+   * Whether this is a backup that was {@linkplain LaneLog#cutShortOf cut short}, or ends before its
+   * heads, and other regions may yet give the rest back. A recovery would end that, so it takes
+   * part in none meanwhile.
    */
   public boolean awaitsItsEnd() {
-    return !hasGivenUpItsEnd && log.committedThrough() < log.cutShortOf();
+    if (hasGivenUpItsEnd) return false;
+    long end = Math.max(log.cutShortOf(), log.hardState().isSuspect() ? foundHeadsThrough : 0);
+    return log.committedThrough() < end;
   }
 
   /** Takes another region's committed entries, as far as they are the end that is awaited. */
@@ -373,7 +426,7 @@ public final class Lane {
   public boolean apply() {
     if (!isKept()) return false;
     index.startOverIfUnfit();
-    clearIfHeadsAreLost();
+    dropIfFlawedAndForeign();
     noteApplied();
     noteIfStuck();
     // Another home's clock moves only while that home is heard.
@@ -437,7 +490,19 @@ public final class Lane {
   }
 
   private void clearIfHeadsAreLost() {
-    if (index.appliedThrough() < log.firstPosition() - 1) drop("its topics' numbers are lost");
+    if (hasLostItsHeads()) drop("its topics' numbers are lost");
+  }
+
+  /** Another home's lane can always be fetched from that home. */
+  private void dropIfFlawedAndForeign() {
+    if (isVoter()) return;
+    clearIfHeadsAreLost();
+    if (index.lacksItsStart()) drop("its start is lost");
+  }
+
+  private void dropUnusable(String why) {
+    if (isVoter()) log.store(log.hardState().suspect());
+    drop(why);
   }
 
   /** Only the lanes of this replica's own home have a hard state. */
@@ -469,6 +534,8 @@ public final class Lane {
         .ifPresent(end -> recollection.add(new Testimony.Saw(end.logId(), end.term())));
     log.clear();
     drops++;
+    isOutdone = false;
+    foundHeadsThrough = 0;
     unreadPosition = 0;
     stuckAtClockMillis = OptionalLong.empty();
     applying = List.of();

@@ -37,10 +37,28 @@ public interface LaneIndex {
   /** Whether the topics' numbers would still be known with no entry before this position. */
   boolean canDoWithoutAllBefore(long position);
 
-  /** False while the heads are ahead of the applied entries, or lack those that were trimmed. */
+  /**
+   * False while the heads are ahead of the applied entries, or lack those that were trimmed, and
+   * while it {@link #lacksItsStart}.
+   */
   default boolean isWhole() {
-    return appliedThrough() >= wholeAtPosition();
+    return appliedThrough() >= wholeAtPosition() && !lacksItsStart();
   }
+
+  /**
+   * The log that was found on opening has lost unexpired events, which another replica may have.
+   * Entries are applied, but nothing is served.
+   */
+  boolean lacksItsStart();
+
+  /** Serves the rest, with those events as expired. Call it only while nothing is being applied. */
+  void giveUpItsStart();
+
+  /** Some events count as expired only because they are lost. */
+  boolean hasGivenUpItsStart();
+
+  /** Whether an operator had agreed, on opening, to lose the lane if it cannot be used. */
+  boolean mayStartOver();
 
   /**
    * The heads may reflect entries through here, so the lane is known to have committed that far.

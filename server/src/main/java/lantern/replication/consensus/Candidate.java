@@ -84,6 +84,7 @@ final class Candidate implements Role {
     return (group.log.last().position() > 0 || group.host.formation.mayStart(group))
         && group.rivals.allowsStanding()
         && !group.lane.awaitsItsEnd()
+        && !group.lane.isLastResort()
         && configuration.holdsForMajority(group.host::reaches);
   }
 
@@ -166,7 +167,7 @@ final class Candidate implements Role {
       long leastTerm = majority ? 0 : group.host.wallMillis.getAsLong();
       group.enter(Math.max(highestTerm + 1, leastTerm));
       group.become(new Candidate(group, new Stage.Vote(granted), nowNanos));
-    } else if (!majority && group.lane.dropIfUnfinished()) {
+    } else if (!majority && group.lane.yieldIfUnfinished()) {
       group.refresh(nowNanos);
     } else {
       if (stage instanceof Stage.Vote) group.countElection();

@@ -25,6 +25,7 @@ final class Follower implements Role {
   private static final long STAGGER_NANOS = MILLISECONDS.toNanos(30);
   private static final int STAGGERED = 2;
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long DROP_TURN_MILLIS = 700;
 
   private record Vote(ReplicaId candidate, RequestVoteReply reply) {}
 
@@ -87,6 +88,18 @@ final class Follower implements Role {
 
   private boolean doOthersStore() {
     return others >= group.configuration().majority();
+  }
+
+  /**
+   * Voters take turns by the lane's clock, with as long between two turns, since a majority that
+   * was empty at once would end the epoch. One of two is no majority.
+   */
+  private boolean mayDropItsLog() {
+    if (!isInStep() || matchedThrough < log.last().position()) return false;
+    var voters = group.configuration().ids();
+    int place = voters.indexOf(group.host.self);
+    long turn = group.lane.committed().clockMillis() / DROP_TURN_MILLIS % (2L * voters.size());
+    return place < 0 || (turn == 2L * place && (doOthersStore() || voters.size() == 2));
   }
 
   boolean wantsCatchUp() {
@@ -228,6 +241,10 @@ final class Follower implements Role {
       preVotedFor = null;
     }
     if (group.lane.isStuck() && doOthersStore() && leader != null) group.lane.giveUpIfStuck();
+    if (group.lane.awaitsRefill() && mayDropItsLog()) {
+      group.lane.dropForRefill();
+      return;
+    }
     if (unsentVote != null) {
       votedFor = unsentVote.candidate;
       votedAtNanos = nowNanos;
@@ -292,7 +309,7 @@ final class Follower implements Role {
             next,
             synced,
             group.lane.isStuck() ? Room.FULL : host.room.get(),
-            host.willingToLead && group.hasMetAll(),
+            host.willingToLead && group.hasMetAll() && !group.lane.awaitsRefill(),
             host.lanesSent);
     ackedAtNanos = nowNanos;
     unanswered = false;

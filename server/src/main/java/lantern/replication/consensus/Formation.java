@@ -135,13 +135,23 @@ final class Formation {
       if (rootOf(group).equals(root) && group.rivals.isLoneCopy()) group.giveWay(nowNanos);
   }
 
-  /** What to do, if the region is waiting for an order or may be. */
+  /** What to do, if the region or a lane is waiting for an order or may be. */
   Optional<String> trouble(List<ReplicaId> away) {
+    var unusable = groups.stream().filter(it -> it.lane.isLastResort()).toList();
+    if (away.isEmpty() && !unusable.isEmpty()) return Optional.of(askToStartOver(unusable));
     if (isOrdered() || isAnyLogInReach()) return Optional.empty();
     if (away.isEmpty()) return Optional.of(askForOrder());
     return Optional.of(
         "this disk is empty, and no replica in reach has a log; start %s. If the region is new, then run %s"
             .formatted(away, COMMAND));
+  }
+
+  private static String askToStartOver(List<Group> unusable) {
+    var lanes = unusable.stream().map(it -> it.lane.id()).toList();
+    var files =
+        lanes.stream().map(it -> "index/%s.%d/start-over".formatted(it.home(), it.number()));
+    return "the log and the index of %s do not meet, as in a backup that was copied too slowly, and no whole copy is known. If that lasts, connect the other regions and restart, or restore another backup. To erase those topics instead, create %s in the data folder and restart"
+        .formatted(lanes, files.toList());
   }
 
   private String askForOrder() {

@@ -44,7 +44,7 @@ final class LeadershipTransfer {
       target = null;
       retryAtNanos = nowNanos + RETRY_NANOS;
     }
-    if (!host.willingToLead) {
+    if (!isWilling()) {
       retryAtNanos =
           Math.min(retryAtNanos, sinceNanos + 2 * group.commitLatency.stretched(GIVE_UP_NANOS));
     }
@@ -52,6 +52,10 @@ final class LeadershipTransfer {
     target = chooseTarget(nowNanos);
     told = false;
     sinceNanos = nowNanos;
+  }
+
+  private boolean isWilling() {
+    return host.willingToLead && !group.lane.awaitsRefill();
   }
 
   private long patienceNanos(ReplicaId target, long nowNanos) {
@@ -71,7 +75,7 @@ final class LeadershipTransfer {
   }
 
   private @Nullable ReplicaId chooseTarget(long nowNanos) {
-    boolean staying = host.willingToLead && group.configuration().has(host.self);
+    boolean staying = isWilling() && group.configuration().has(host.self);
     // A handover takes as long as three commits, and publishes would not wait for it.
     if (staying && group.commitLatency.isSlow()) return null;
     int round = group.lane.id().number() / group.configuration().ids().size();

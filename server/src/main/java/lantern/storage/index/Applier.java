@@ -133,20 +133,26 @@ final class Applier implements AutoCloseable {
 
   /**
    * If the log's start is lost, readers here and the replicas that copy this one would be told that
-   * it had expired. With no other voter that is still better than losing the rest, and the epoch
-   * with it.
+   * it had expired. So it is not served while another voter may have more.
    */
   private void checkStart(History target, Entry newest) {
     checksStartOnceWhole = null;
     if (unreadableThrough <= target.expiredThrough(newest)) return;
     if (!laneFiles.log().isOnlyVoter()) {
-      target.condemn(History.Flaw.LOST_START);
-      return;
+      LOG.log(System.Logger.Level.WARNING, "The start of {0} is missing here", laneFiles.lane());
+      target.lacksItsStart = true;
+    } else {
+      giveUpStart(target);
     }
+  }
+
+  /** Counts the events that the log has lost as expired, and serves the rest. */
+  void giveUpStart(History target) {
     LOG.log(
         System.Logger.Level.WARNING,
         "The oldest events of {0} are lost, and count as expired",
         laneFiles.lane());
-    target.lostThrough = unreadableThrough;
+    target.lostThrough = FoundIndex.unreadableThrough(laneFiles);
+    target.lacksItsStart = false;
   }
 }

@@ -32,7 +32,6 @@ final class History implements AutoCloseable {
   enum Flaw {
     OTHER_HISTORY("The index of {0} is of another history"),
     UNREADABLE_HEADS("Some heads of {0} cannot be read"),
-    LOST_START("The start of {0} is lost"),
     BROKEN_CHAIN("The log of {0} is not of one history"),
     WRONG_NUMBERS("A number in the log of {0} skips or repeats");
 
@@ -59,6 +58,9 @@ final class History implements AutoCloseable {
 
   /** Events through here cannot be read, and nobody can supply them. */
   volatile long lostThrough;
+
+  /** See {@link lantern.base.log.LaneIndex#lacksItsStart}. Set only before it first serves. */
+  volatile boolean lacksItsStart;
 
   /** The core thread hears of expiry, and the background thread stores that before it counts. */
   volatile HeardExpiry unstoredExpiry = HeardExpiry.NONE;
@@ -201,7 +203,7 @@ final class History implements AutoCloseable {
 
   /** Whether subscribers can be answered, which takes an epoch as well as exact heads. */
   boolean isServing() {
-    return isWhole() && last.position() > 0;
+    return isWhole() && !lacksItsStart && last.position() > 0;
   }
 
   /** See {@link AppliedLane#tip}. */

@@ -44,6 +44,9 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Indexer.class.getName());
   private static final int RESTORE_READ_BYTES = 1 << 20;
 
+  /** An operator makes it. It holds for one start. */
+  private static final String START_OVER_FILE = "start-over";
+
   /** What the lanes of a replica have in common. */
   record Shared(
       Executor background,
@@ -75,6 +78,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   private volatile boolean isApplying;
   private boolean hasStopped;
+  private boolean mayStartOver;
   private @Nullable Prepared<?> lastPrepared;
   private ReplayHold replayHold;
 
@@ -106,7 +110,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
     if (found.isPresent()) {
       history = found.get().history();
       flusher.adopt(found.get());
+    } else if (laneFiles.log().firstPosition() > 1) {
+      history.notWholeBefore(laneFiles.log().committedThrough());
     }
+    mayStartOver = laneFiles.folder().list().contains(START_OVER_FILE);
+    if (mayStartOver) laneFiles.folder().delete(START_OVER_FILE);
     long dictionaryPosition = 0;
     while (!hasStopped()
         && laneFiles.log().read(history.appliedThrough() + 1, RESTORE_READ_BYTES)
@@ -168,12 +176,16 @@ final class Indexer implements LaneIndex, AutoCloseable {
   public void apply(List<Entry> entries) {
     var target = history;
     check(entries.getFirst().position() == target.shownThrough + 1, "entries come in order");
+    startApplying(target, () -> applier.apply(target, entries));
+  }
+
+  private void startApplying(History target, Runnable work) {
     isApplying = true;
     threads.apply.add(
         new LaneThread.Job() {
           @Override
           public void run() {
-            applier.apply(target, entries);
+            work.run();
           }
 
           @Override
@@ -202,6 +214,27 @@ final class Indexer implements LaneIndex, AutoCloseable {
           public void finish() {}
         });
     return true;
+  }
+
+  @Override
+  public boolean lacksItsStart() {
+    return history.lacksItsStart;
+  }
+
+  @Override
+  public void giveUpItsStart() {
+    var target = history;
+    startApplying(target, () -> applier.giveUpStart(target));
+  }
+
+  @Override
+  public boolean hasGivenUpItsStart() {
+    return history.lostThrough > 0;
+  }
+
+  @Override
+  public boolean mayStartOver() {
+    return mayStartOver;
   }
 
   @Override
@@ -394,12 +427,14 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** Looks after the lane's files. Call it on the background thread. */
   void tick() {
     var current = history;
+    transfers.forgetAbandoned();
+    // The files may be all that is left of the lane's numbers and kept values.
+    if (current.appliedThrough() == 0 && laneFiles.log().firstPosition() > 1) return;
     laneFiles.resize(current);
     current.heads.retryFailedReads();
     current.heads.kept.expire(current.last().clockMillis());
     if (current.flaw() == null) flusher.tick(current);
     else shared.wakeCore.run();
-    transfers.forgetAbandoned();
     flusher.sweep(allHeads());
   }
 
@@ -430,6 +465,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     if (copy == null) {
       found.ifPresent(unfit -> unfit.heads().close());
       clear();
+      history.notWholeBefore(firstPosition);
       return;
     }
     var imported = laneFiles.newHistory(copy.heads(), firstPosition - 1);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.LaneLog;
 import lantern.base.peer.Link;
@@ -37,6 +38,7 @@ public final class DamageRepair {
   private final Donors donors;
   private final GapSearch gap;
   private final EndSearch end;
+  private final CopySearch copy;
 
   /** The latest request of each peer, if its entries are still on their way from the disk. */
   private final Map<ReplicaId, Asked> loading = new LinkedHashMap<>();
@@ -67,6 +69,7 @@ public final class DamageRepair {
     this.donors = new Donors(context, localLane.id());
     this.gap = new GapSearch(context, localLane.lane());
     this.end = new EndSearch(context, localLane.lane());
+    this.copy = new CopySearch(context, localLane.lane());
   }
 
   /**
@@ -106,6 +109,7 @@ public final class DamageRepair {
     var damaged = log.damagedPosition();
     if (damaged.isEmpty()) {
       if (localLane.lane().awaitsItsEnd()) receiveEnd(from, fetched);
+      else if (lacksItsStart()) receiveStart(from, fetched, nowNanos);
       return;
     }
     if (!fetched.entries().isEmpty()) {
@@ -132,10 +136,28 @@ public final class DamageRepair {
     }
   }
 
+  /** The entries are of no use but as proof, since a log cannot grow at its start. */
+  private void receiveStart(Link from, Fetched fetched, long nowNanos) {
+    copy.noteAnswer(from.peer(), fetched, nowNanos);
+    from.close();
+  }
+
+  private boolean lacksItsStart() {
+    return localLane.lane().index().lacksItsStart();
+  }
+
+  private Optional<ReplicaId> nextDonor(boolean isDamaged, long nowNanos) {
+    if (isDamaged) return donors.next();
+    if (localLane.lane().awaitsItsEnd()) return donors.nextRemote();
+    return copy.isQuestionDue(nowNanos) ? donors.nextNeighbour() : Optional.empty();
+  }
+
   /** The first position to fetch, or 0. */
   private long missingPosition() {
-    return log.damagedPosition()
-        .orElse(localLane.lane().awaitsItsEnd() ? log.committedThrough() + 1 : 0);
+    var damaged = log.damagedPosition();
+    if (damaged.isPresent()) return damaged.getAsLong();
+    if (localLane.lane().awaitsItsEnd()) return log.committedThrough() + 1;
+    return lacksItsStart() ? log.firstPosition() - 1 : 0;
   }
 
   /** Now and then: looks for damage, and dials the next donor if there is any. */
@@ -152,8 +174,9 @@ public final class DamageRepair {
     }
     gap.tick(link == null, nowNanos);
     end.tick(link == null, donors.countRemote(), nowNanos);
+    if (localLane.isHome()) copy.tick(nowNanos);
     if (link != null || missingPosition() == 0) return;
-    var donor = isDamaged ? donors.next() : donors.nextRemote();
+    var donor = nextDonor(isDamaged, nowNanos);
     if (donor.isEmpty()) return;
     link = context.network().dial(donor.get(), Service.RELAY);
     gap.noteCall(donor.get());

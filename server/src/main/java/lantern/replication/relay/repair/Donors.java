@@ -73,6 +73,12 @@ final class Donors {
     return Optional.ofNullable(untried.poll());
   }
 
+  /** The same, passing over the other regions. */
+  Optional<ReplicaId> nextNeighbour() {
+    untried.removeAll(remote);
+    return next().filter(neighbours::contains);
+  }
+
   int countRemote() {
     return remote.size();
   }
