@@ -51,6 +51,7 @@ channels:
       no_value: { $ref: "#/components/messages/no_value" }
       status: { $ref: "#/components/messages/status" }
       ping: { $ref: "#/components/messages/ping" }
+      seal: { $ref: "#/components/messages/seal" }
       error: { $ref: "#/components/messages/error" }
 operations:
   takeRequests:
@@ -96,6 +97,7 @@ operations:
       - $ref: "#/channels/stream/messages/no_value"
       - $ref: "#/channels/stream/messages/status"
       - $ref: "#/channels/stream/messages/ping"
+      - $ref: "#/channels/stream/messages/seal"
       - $ref: "#/channels/stream/messages/error"
 components:
   messages:
