@@ -11,3 +11,5 @@
 **Test.** `WholeHoldTest.thoughItsDiskHasLongBeenNearlyFull`.
 
 **Cost.** None.
+
+**A mutant that changed.** "An absence names only what the region had when it began" put the confirmed position in the absence, and was caught by a full region that went on storing. Such a region is now present, so that scenario no longer catches it. The mutant was first dropped, which a second reader noticed. It now puts the home's own position there, which is a coarser fault.

@@ -159,7 +159,7 @@ public final class Pair {
                 switch (method.getName()) {
                   case "appliedThrough" -> appliedThrough;
                   case "isWhole", "isReplayingExpired" -> false;
-                  case "wholeAtPosition" -> 0L;
+                  case "wholeAtPosition", "expiredThrough" -> 0L;
                   default -> null;
                 });
   }

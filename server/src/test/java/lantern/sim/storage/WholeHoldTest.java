@@ -69,6 +69,17 @@ class WholeHoldTest {
   }
 
   @Test
+  void alsoForAnEventFromBeforeTheCutWasNoticed() {
+    var topic = world.topics.getFirst();
+    world.runFor(ofSeconds(10)).isolate(home);
+    assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic));
+
+    world.runFor(MAX_HOLD.minusSeconds(2));
+
+    assertFalse(hasExpired(topic));
+  }
+
+  @Test
   void butALinkThatFlapsHoldsNothingThatHasLongCrossedIt() {
     var topic = world.topics.getFirst();
     world.runFor(ofSeconds(10));
