@@ -67,10 +67,15 @@ public final class ConfigFiles {
                     new Config.Replica(
                         it.id, it.region, address(it, 1), address(it, 2), address(it, 3)))
             .toList();
+    return config(replicas, retention, world.settings.retention().maxHold(), lanes);
+  }
+
+  private Config config(
+      List<Config.Replica> replicas, Duration retention, Duration maxHold, LaneCounts lanes) {
     return new Config(
         "sim",
         retention,
-        world.settings.retention().maxHold(),
+        maxHold,
         Duration.ZERO,
         Optional.empty(),
         Optional.empty(),
@@ -81,6 +86,10 @@ public final class ConfigFiles {
         lanes,
         world.topology.layout(),
         world.topology.residency());
+  }
+
+  public Config holding(Config file, Duration maxHold) {
+    return config(file.replicas(), file.retention(), maxHold, file.lanes());
   }
 
   public void give(Host host, Supplier<Config> file) {
@@ -292,6 +301,11 @@ public final class ConfigFiles {
     public List<LoggedSettings> logs() {
       logsReadAtNanos.put(process.host, world.time.nowNanos());
       return process instanceof Instance it ? it.replica.settings().read(it.nowNanos()) : List.of();
+    }
+
+    @Override
+    public void limitSearches(Duration maxHold) {
+      ((Instance) process).replica.settings().limitSearches(maxHold, process.nowNanos());
     }
 
     @Override

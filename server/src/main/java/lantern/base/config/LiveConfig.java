@@ -1,6 +1,7 @@
 package lantern.base.config;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +62,9 @@ public final class LiveConfig implements Supplier<Config> {
 
     /** Has its home commit these settings, if this replica leads it and nothing has changed. */
     default void propose(HomeSettings next) {}
+
+    /** A home that looks for lost events commits nothing, so an order must end that wait itself. */
+    default void limitSearches(Duration maxHold) {}
 
     /** Has a replica answer questions with what {@link #told} now gives. */
     default void tell() {}
@@ -318,8 +322,10 @@ public final class LiveConfig implements Supplier<Config> {
 
   private void propose(Subject subject) {
     var file = inForce.file;
-    boolean isOrdered = proposer.isOrdered(file, known.ownLog());
+    boolean hasOrder = proposer.isOrdered(file);
+    if (hasOrder) subject.limitSearches(file.maxHold());
     if (!(known.ownLog().orElse(null) instanceof HomeSettings log)) return;
+    boolean isOrdered = hasOrder && proposer.isUnspentAt(log);
     if (isOrdered) {
       // No entry can remove these. Below level 3, a dead region would hold that level back for
       // good.

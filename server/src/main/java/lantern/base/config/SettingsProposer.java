@@ -36,11 +36,8 @@ final class SettingsProposer {
     for (var it : answers) if (it.region().equals(home)) neighboursWishes.put(it.id(), it.wish());
   }
 
-  /**
-   * Whether an order stands for that file. It is spent once the log has changed. Ask once in each
-   * review.
-   */
-  boolean isOrdered(Config file, Optional<HomeSettings> log) {
+  /** Whether an order for that file has come lately. Ask once in each review. */
+  boolean isOrdered(Config file) {
     if (arrived.getAndSet(null) instanceof Config next) {
       orderedFile = next;
       orderedFrom = null;
@@ -48,8 +45,13 @@ final class SettingsProposer {
     }
     if (reviewsLeft == 0) return false;
     reviewsLeft--;
-    if (orderedFrom == null) orderedFrom = log.orElse(null);
-    return file.equals(orderedFile) && log.isPresent() && log.get().equals(orderedFrom);
+    return file.equals(orderedFile);
+  }
+
+  /** An order is spent once the log has changed. */
+  boolean isUnspentAt(HomeSettings log) {
+    if (orderedFrom == null) orderedFrom = log;
+    return log.equals(orderedFrom);
   }
 
   /**

@@ -154,6 +154,10 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     return logs;
   }
 
+  void limitSearches(Duration maxHold) {
+    core.execute(nowNanos -> replica.settings().limitSearches(maxHold, nowNanos));
+  }
+
   void propose(HomeSettings next) {
     core.execute(nowNanos -> replica.settings().propose(next, nowNanos));
   }

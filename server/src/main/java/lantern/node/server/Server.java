@@ -196,6 +196,11 @@ public final class Server implements LiveConfig.Subject {
   }
 
   @Override
+  public void limitSearches(Duration maxHold) {
+    replica.limitSearches(maxHold);
+  }
+
+  @Override
   public void tell() {
     replica.speakFor(live);
   }

@@ -220,7 +220,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
 
   @Override
   public Duration maxHold() {
-    return host.retention.policy().maxHold();
+    return host.settings.searchLimit().orElse(host.retention.policy().maxHold());
   }
 
   public void adopt(Retention.Policy policy) {

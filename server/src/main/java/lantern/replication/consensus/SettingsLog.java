@@ -2,6 +2,7 @@ package lantern.replication.consensus;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -27,6 +28,8 @@ public final class SettingsLog {
   private HomeSettings newest = HomeSettings.NONE;
   private HomeSettings proposal = HomeSettings.NONE;
   private long proposedUntilNanos = Long.MIN_VALUE;
+  private Optional<Duration> searchLimit = Optional.empty();
+  private long limitedUntilNanos;
 
   SettingsLog(GroupContext host) {
     var home = host.topology.regionOf(host.self);
@@ -43,6 +46,16 @@ public final class SettingsLog {
     if (!host.levels.allows(FeatureLevel.RELEASE_0_7)) return;
     proposal = next;
     proposedUntilNanos = nowNanos + PROPOSAL_NANOS;
+  }
+
+  /** For a few seconds, a search for lost events lasts no longer than this. */
+  public void limitSearches(Duration maxHold, long nowNanos) {
+    searchLimit = Optional.of(maxHold);
+    limitedUntilNanos = nowNanos + 2 * PROPOSAL_NANOS;
+  }
+
+  Optional<Duration> searchLimit() {
+    return searchLimit;
   }
 
   /**
@@ -64,6 +77,7 @@ public final class SettingsLog {
 
   /** A lane that no leader has vouched for may be a drill's. */
   void tick(long nowNanos) {
+    if (nowNanos >= limitedUntilNanos) searchLimit = Optional.empty();
     newest = HomeSettings.NONE;
     for (int lane = 0; lane < lanes.size(); lane++) {
       var its = committed.get(lane).get();

@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
 import lantern.sim.Auditor;
+import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.World;
@@ -63,6 +64,27 @@ class LostStartTest {
     world.runFor(ofSeconds(40));
 
     assertNothingIsLostAfter(last);
+  }
+
+  @Test
+  void anOrderToShortenTheHoldEndsThatWait() {
+    begin(600, 1);
+    var files = new ConfigFiles(world);
+    var shorter = files.listing(world.machines, ofSeconds(600));
+    world.machines.forEach(
+        it -> files.start(it.kill(), files.holding(shorter, Duration.ofHours(1))));
+    world.settle();
+    write(80);
+    far.kill();
+    loseAllButFourSegments();
+    world.judge.historyIsLost = true;
+    files.start(home, shorter);
+    var log =
+        world.runFor(MAX_HOLD.plusSeconds(20)).machines.getFirst().process.lanes.getFirst().log();
+    assertTrue(log.afterGap() > 0);
+    files.apply(shorter);
+    world.runUntil("it gives the events up", () -> log.afterGap() == 0);
+    world.close();
   }
 
   @ParameterizedTest
