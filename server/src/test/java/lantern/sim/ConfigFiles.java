@@ -15,7 +15,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.LaneCounts;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
@@ -90,6 +92,12 @@ public final class ConfigFiles {
 
   public Config holding(Config file, Duration maxHold) {
     return config(file.replicas(), file.retention(), maxHold, file.lanes());
+  }
+
+  /** No home that starts from now on reaches the level at which its log has settings. */
+  public void stayBelowTheLevel() {
+    var older = new Levels.Release(FeatureLevel.RELEASE_0_6, Levels.Release.THIS.trial());
+    world.machines.forEach(it -> it.release = older);
   }
 
   public void give(Host host, Supplier<Config> file) {

@@ -61,9 +61,15 @@ final class KnownSettings {
   private void take(LoggedSettings word) {
     var home = word.home();
     var theirs = word.settings();
-    if (!theirs.exist()) return;
+    boolean isSound = word.isCurrent() && !isOvertaken(word);
+    if (!theirs.exist()) {
+      // A home that is rebuilt within seconds may have been told its lost log's as current.
+      if (home.equals(own) && isSound && believed.remove(own) instanceof Believed lost)
+        hearsay.put(own, lost.settings);
+      return;
+    }
     boolean isNews = !theirs.equals(of(home));
-    if (word.isCurrent() && !isOvertaken(word)) {
+    if (isSound) {
       if (isNews) believed.put(home, new Believed(theirs, reviews));
       hearsay.remove(home);
       doubted.remove(home);

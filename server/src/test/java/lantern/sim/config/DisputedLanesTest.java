@@ -48,6 +48,18 @@ class DisputedLanesTest {
         world.hosts().stream().filter(it -> it.region.equals(gateway.region)).toList());
   }
 
+  @Test
+  void witnessesTellARegionBeforeAnyLogHasSettings() {
+    files.stayBelowTheLevel();
+    soDoesOneThatCannotReachIt();
+  }
+
+  @Test
+  void andAGateway() {
+    files.stayBelowTheLevel();
+    soDoesAGatewayWhoseReplicasAllShareItsMistake();
+  }
+
   private void assertOnlyTheseWithhold(List<? extends Host> early) {
     var old = world.machines.stream().filter(it -> !it.equals(added)).toList();
     var running = world.hosts().stream().filter(it -> !it.equals(added)).toList();

@@ -104,6 +104,17 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void aHomeThatIsRebuiltAtOnceTakesOrdersAgain() {
+    start(first);
+    world.judge.historyIsLost = true;
+    voters.forEach(Machine::wipe);
+    voters.forEach(it -> files.startWithNoRecord(it, first));
+    give(drastic);
+    files.applyUntilDone(drastic);
+    assertEquals(drastic.retention(), files.logged(home).retention());
+  }
+
+  @Test
   void aReplicaWithAnotherCountOfLanesIsNeverLive() {
     start(first);
     world.judge.historyIsLost = true;
@@ -152,8 +163,7 @@ class LoggedSettingsTest {
   }
 
   private void startBelowTheLevel() {
-    world.machines.forEach(
-        it -> it.release = new Levels.Release(FeatureLevel.RELEASE_0_6, ofHours(1)));
+    files.stayBelowTheLevel();
     start(first);
     world.machines.forEach(it -> it.kill().release = Levels.Release.THIS);
     world.machines.forEach(it -> files.start(it, first, ConfigRecord.known(first)));

@@ -28,6 +28,7 @@ class PendingRemovalTest {
   private ConfigFiles files;
   private Config homeAlone;
   private List<Topic> topics;
+  private boolean isBelowTheLevel;
 
   @Test
   void eventsAreHeldForTheRegionUntilTheOrder() {
@@ -42,6 +43,12 @@ class PendingRemovalTest {
   }
 
   @Test
+  void soAreTheyWhileNoLogHasTheSettings() {
+    isBelowTheLevel = true;
+    eventsAreHeldForTheRegionUntilTheOrder();
+  }
+
+  @Test
   void theHoldIsNotUsedUpBeforeTheCut() {
     publishDuringACut(ofSeconds(24));
     world.runFor(ofSeconds(15));
@@ -51,6 +58,7 @@ class PendingRemovalTest {
   private void publishDuringACut(Duration maxHold) {
     world = new World(Settings.of(3, 1).withLanes(8).withRetention(RETENTION, maxHold), 1);
     files = new ConfigFiles(world);
+    if (isBelowTheLevel) files.stayBelowTheLevel();
     var home = world.in(0);
     var replaced = home.getLast();
     var lanes = world.topology.lanes(replaced.region);

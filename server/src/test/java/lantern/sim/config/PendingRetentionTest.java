@@ -90,6 +90,16 @@ class PendingRetentionTest {
   }
 
   @Test
+  void norDoesItBeforeItsLogHasSettings() {
+    plan(1);
+    files.stayBelowTheLevel();
+    files.start(first, files.listing(world.machines, ofMinutes(10)));
+    storeWithKeys();
+    loseTheRecord();
+    assertEquals(List.of(), expiredAfterAWhile());
+  }
+
+  @Test
   void anotherRegionGivesItTheRecordBack() {
     startWithTheTypoPending(1, 1);
     var before = files.record(first);

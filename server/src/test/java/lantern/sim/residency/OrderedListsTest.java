@@ -49,11 +49,22 @@ class OrderedListsTest {
 
   @Test
   void aStaleFileThatAddsARegionPutsItOnNoList() {
+    addARegionByAStaleFile();
+    assertNoLeak();
+  }
+
+  @Test
+  void norDoesItBeforeAnyLogHasSettings() {
+    files.stayBelowTheLevel();
+    addARegionByAStaleFile();
+    assertNoCopy();
+  }
+
+  private void addARegionByAStaleFile() {
     var old = allBut(List.of(abroad));
     start(old, files.listing(old, ofMinutes(10)).with(list));
     give(List.of(home.getLast()), wide);
     files.start(abroad, wide);
-    assertNoLeak();
   }
 
   @Test
@@ -78,6 +89,16 @@ class OrderedListsTest {
     answers.forEach(Runnable::run);
     assertNoLeak();
     bothEnds.forEach(it -> assertEquals(narrow, files.inForce(it).config()));
+  }
+
+  @Test
+  void norDoTheyBeforeAnyLogHasSettings() {
+    files.stayBelowTheLevel();
+    start(world.machines, narrow);
+    allBut(bothEnds).forEach(files::silence);
+    bothEnds.forEach(
+        it -> files.start(it.kill(), wide, ConfigRecord.lost(wide, it.region, Set.of())));
+    assertNoCopy();
   }
 
   @Test
@@ -204,6 +225,7 @@ class OrderedListsTest {
     give(world.machines, narrow);
     world.judge.historyIsLost = true;
     home.forEach(Machine::wipe);
+    world.runFor(ofSeconds(12));
     home.forEach(it -> files.startWithNoRecord(it, narrow));
     world.runFor(ofSeconds(20));
     give(world.machines, wide);
