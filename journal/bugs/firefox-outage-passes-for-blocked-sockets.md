@@ -10,8 +10,8 @@
 
 **Control.** In Chromium all topics are `live` within 10 s, and no client falls back.
 
-**Fix.** After an outage, the check keeps its socket for 70 s. Topics move to event streams after 10 s of that, and return the moment that the socket answers. Nothing is called blocked until it has failed.
+**Fix.** After an outage, the check keeps its socket for 70 s. Topics move to event streams after 3 s of that, and return the moment that the socket answers. Nothing is called blocked until it has failed.
 
-**Test.** One in `fallback.test.ts`, whose fake sockets are held back for 60 s. In Firefox, none of 10 clients was told that sockets are blocked, and topics were `live` in 11 to 25 s.
+**Test.** One in `fallback.test.ts`, whose fake sockets are held back for 60 s. In Firefox, none of 10 clients was told that sockets are blocked, and topics were `live` in 5 to 11 s. A first try waited 10 s, and they took up to 25 s.
 
-**What is left.** Presence needs a socket, so rosters still wait for Firefox: 21 to 57 s in that run. Dialling only after a fetch has succeeded would keep Firefox's delay short. But a page whose policy allows only `wss:` would then never return.
+**What is left.** Presence needs a socket, so rosters still wait for Firefox: 12 to 49 s in that run. Dialling only after a fetch has succeeded would keep Firefox's delay short. But a page whose policy allows only `wss:` would then never return.
