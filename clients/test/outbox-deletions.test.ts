@@ -130,15 +130,23 @@ test('a deletion commits though a relay has taken a row that it still sees', asy
   await rig.edit(topic);
   const session = await rig.postgres.pool.connect();
   t.after(() => session.release());
-  await session.query('begin isolation level repeatable read; select from outbox');
+  await session.query(`begin isolation level repeatable read;
+    delete from boards where topic = '${topic}'`);
   await query(`set local lantern.relay = 'on'; delete from outbox where topic = '${topic}'`);
 
-  await session.query(`delete from boards where topic = '${topic}'; set constraints all immediate`);
+  await session.query('set constraints all immediate');
 
   const { rows } = await session.query(`select current_setting('lantern.relay', true) as flag`);
   notEqual(rows[0].flag, 'on');
   await session.query('commit');
   equal(await rig.waiting(topic), 1);
+});
+
+test("a deletion keeps its reset, though its transaction also clears the board's rows", async () => {
+  const where = `where topic = 'lisbon/erased/board'`;
+  await rig.edit('lisbon/erased/board');
+  await query(`delete from boards ${where}; delete from outbox ${where}`);
+  equal(await rig.waiting('lisbon/erased/board'), 1);
 });
 
 test('a deletion does not wait for a relay that holds its rows', async (t) => {

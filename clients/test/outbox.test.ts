@@ -282,3 +282,10 @@ test('says what is wrong with the database, and ignores no parameter of its URL'
   const relay = rig.startRelay(t, { url: `${url}?channel_binding=require` });
   await until('it refuses a server that cannot bind', () => /channel binding/i.test(relay.log));
 });
+
+test('takes DATABASE_URL as it is, with its dollar signs', async (t) => {
+  const url = rig.postgres.url.split('app@').join('ca$$h@');
+  const relay = rig.startRelay(t, { url });
+  await until('it has tried to log in', () => relay.log.includes('does not exist'));
+  ok(relay.log.includes('"ca$$h"'), relay.log);
+});

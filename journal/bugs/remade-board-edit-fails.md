@@ -14,6 +14,6 @@ If the deletion fails, the commit goes on without it. Under `repeatable read` it
 
 **Cost.** One more lookup by index for each board that is deleted. Its pages get the reset in place of its last edits.
 
-**In one transaction.** Both triggers ran at commit, so a transaction that deleted a board and made it again still failed. `board_deleted` has no need to wait, as it looks for no event, so it now runs at once. A test in `outbox-known-bugs.test.ts` shows it. A relay leaves an existing trigger alone, since replacing it reloads every page.
+**What is left.** The triggers run at commit, so a transaction that deletes a board and makes it again can still fail in this way, as a marked test in `outbox-known-bugs.test.ts` shows. So can any, if the functions' owner may not update and delete from `outbox`.
 
-**What is left.** `board_changed` must wait for the commit. So a transaction that renames a board or takes its `seq` back, and then uses the old numbers, can still fail. So can any, if the functions' owner may not update and delete from `outbox`.
+**A fix that was taken back.** With `board_deleted` running at once, that test passed. But a model attacking it deleted a board and then that board's outbox rows, in one transaction. The second statement now took the reset's row, so the topic was never reset, and every page reloaded. A lost reset is worse than a failed transaction. "a deletion keeps its reset" in `outbox-deletions.test.ts` guards against it. A second, immediate trigger that only clears the old rows would avoid both, and was not built.

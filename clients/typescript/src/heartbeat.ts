@@ -188,7 +188,13 @@ export class Heartbeats {
     this.#confirmed ||= decides;
     // A replayed heartbeat may be of any age, and one that waited behind a cut is as old as that.
     const delayMs = this.#source.delayMs(this.#snapshot.topic);
-    if (this.#state === 'catching_up' || delayMs === null) return;
+    if (this.#state === 'catching_up' || delayMs === null) {
+      // Its bad news holds all the same, until a fresh one says otherwise.
+      if (this.#lagIn(data) === 0 || this.lagMs !== 0) return;
+      this.lagMs = this.#lagIn(data);
+      this.#listener.changed();
+      return;
+    }
     this.#beatsOnTime = this.lagMs === 0 ? this.#beatsOnTime + 1 : 0;
     this.lagMs = this.#lagIn(data);
     this.#heard(plus(now(), -delayMs));

@@ -45,7 +45,7 @@ async function open(
     socket.say({ ...event(++last), topic: BEATS, data });
   };
   if (latest && last < 10) beat(latest);
-  return { lantern, socket, idle, seen, page, states, asked, beat, load };
+  return { lantern, socket, accepted, idle, seen, page, states, asked, beat, load };
 }
 
 for (const [what, latest, lagMs] of [
@@ -231,4 +231,15 @@ test('a page loads again once its database has been quiet for a while, and only 
   beat({ quiet: true });
   await idle(socket, 11);
   deepEqual(states, ['catching_up']);
+});
+
+test('a page that reconnects heeds a replayed heartbeat that calls its board late', async (t) => {
+  const { socket, accepted, states } = await open(t, 5);
+  socket.hangUp();
+  const next = await accepted();
+  states.length = 0;
+  const data = { generation: 0, run: 'a', lag_ms: 7_000, late: [HASH] };
+  next.say(subscribed(5), { ...subscribed(10, 11), topic: BEATS });
+  next.say({ type: 'status', home: 'lisbon', state: 'live' }, { ...event(11), topic: BEATS, data });
+  deepEqual([states.includes('live'), states.at(-1)], [false, 'lagging']);
 });

@@ -251,9 +251,7 @@ begin
         end if;
         execute format('create constraint trigger %I after %s on %s %s execute function %I()',
           name, missing.events, missing.part::regclass,
-          case missing.watcher when 'board_changed' then 'initially deferred for each row'
-            -- At once, so that the same transaction can use the board's numbers again.
-            when 'board_deleted' then 'for each row'
+          case when missing.watcher like 'board%' then 'initially deferred for each row'
             else $$for each row when (current_setting('lantern.relay', true) is distinct from 'on')$$ end,
           missing.watcher);
       end if;

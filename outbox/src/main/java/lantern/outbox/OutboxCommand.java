@@ -40,7 +40,6 @@ public final class OutboxCommand implements Subcommand, Callable<Void> {
   @Option(
       names = "--database",
       paramLabel = "URL",
-      defaultValue = "${env:DATABASE_URL:-}",
       description =
           "A postgres:// or JDBC URL. Default: $$DATABASE_URL, which is the place for one that"
               + " holds a password.")
@@ -82,6 +81,8 @@ public final class OutboxCommand implements Subcommand, Callable<Void> {
 
   @Override
   public Void call() throws GeneralSecurityException, IOException, InterruptedException {
+    // As an option's default, the variable would have its dollar signs expanded.
+    if (database.isEmpty()) database = System.getenv().getOrDefault("DATABASE_URL", "");
     if (database.isEmpty()) throw new ConfigException("give --database, or set DATABASE_URL");
     if (name != null && !name.matches("[\\w.-]{1,64}")) {
       throw new ConfigException("--name: expected up to 64 letters, digits, dots, - and _");
