@@ -10,7 +10,9 @@
 
 The simulator's tests then passed, and the one on real processes still failed. Its page, which could open no WebSocket, had fallen back to event streams, and those showed no seal. They now do, in the URL, unless that would pass 7,800 characters. A page's streams may reach different replicas, so a stream's new seal replaces only the one that it showed.
 
-Both waits have an end, of 5 s and 10 s. A home with no key gives no verdict, and neither does one whose events arrive while no publish can reach it. A region that is cut off serves at once, as it must. In those cases a witness can still be sent an event before its reset.
+A model that tested the fix on real processes found two faults in it. A waiting request held up those behind it, so a far home's slow link delayed the local home's topics. Such requests are now set aside. And a page that stayed on a gateway still skipped an event, since the gateway took new heads while its own evidence was on its way. It now keeps its old heads for up to 2 s. That also delays a gateway whose position has merely expired, if there has been an election since.
+
+A page's two waits have an end, of 5 s and 10 s. A home with no key gives no verdict, and neither does one whose events arrive while no publish can reach it. A region that is cut off serves at once, as it must. In those cases a witness can still be sent an event before its reset.
 
 **Test.** `AwaitedVerdictTest`, and the last test of `clients/test/seals.test.ts` on real processes.
 

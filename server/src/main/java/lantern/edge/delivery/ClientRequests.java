@@ -18,6 +18,11 @@ final class ClientRequests {
   /** Absent while empty, as it is on nearly every connection. */
   private @Nullable ArrayDeque<Request> queue;
 
+  /**
+   * Those that wait for a verdict, and let other topics' requests pass. Also absent while empty.
+   */
+  private @Nullable ArrayDeque<Subscribe> aside;
+
   private boolean awaitsHead;
 
   void addLast(Request request) {
@@ -37,8 +42,29 @@ final class ClientRequests {
     if (queue().isEmpty()) queue = null;
   }
 
+  void setFirstAside() {
+    if (aside == null) aside = new ArrayDeque<>(4);
+    aside.addLast((Subscribe) queue().getFirst());
+    removeFirst();
+  }
+
+  boolean hasSetAside(Topic topic) {
+    return aside != null && aside.stream().anyMatch(it -> it.topic.equals(topic));
+  }
+
+  /** Puts all that were set aside first again. */
+  void takeBack() {
+    if (aside != null) aside.reversed().forEach(this::addFirst);
+    aside = null;
+  }
+
+  int sizeWithThoseAside() {
+    return size() + (aside == null ? 0 : aside.size());
+  }
+
   void clear() {
     queue = null;
+    aside = null;
   }
 
   int size() {

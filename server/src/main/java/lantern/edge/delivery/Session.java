@@ -144,6 +144,7 @@ public final class Session extends Bag.Member {
     seals = new OwedSeals(desk, shown, statuses, delivery.nowNanos());
     var awaited = new AwaitedVerdicts(desk, delivery.feeds.freshness, shown, delivery.nowNanos());
     verdicts = awaited.review(userName(), delivery.nowNanos()) ? awaited : null;
+    requests.takeBack();
     if (requests.size() > 0) askForTurn();
   }
 
@@ -175,7 +176,7 @@ public final class Session extends Bag.Member {
 
   /** Requests not yet taken up. The caller bounds them, by reading no more from the client. */
   public int waitingRequests() {
-    return requests.size();
+    return requests.sizeWithThoseAside();
   }
 
   /** Where it stands on that topic, or on all. */
@@ -217,6 +218,7 @@ public final class Session extends Bag.Member {
     boolean hasSeals = seals != null && seals.hasNews(userName(), nowNanos);
     boolean wasInDoubt = verdicts != null;
     if (verdicts != null && !verdicts.review(userName(), nowNanos)) verdicts = null;
+    requests.takeBack();
     if (behind > 0
         || hasSeals
         || wasInDoubt

@@ -109,14 +109,14 @@ final class Subscriptions {
   /** The first request, unless it has to wait. */
   private ClientRequests.@Nullable Request nextRequest() {
     if (awaitsClearance) return null;
+    while (requests.first() instanceof ClientRequests.Subscribe(Topic topic, Start start, _)
+        && start.hasCursor()
+        && session.holdsCursorsOf(topic.home())) requests.setFirstAside();
     var first = requests.first();
     boolean mustWait =
         switch (first) {
           case null -> false;
-          case ClientRequests.Subscribe(Topic topic, Start start, _) ->
-              lacksHead(topic)
-                  || owesAnswer(topic)
-                  || (start.hasCursor() && session.holdsCursorsOf(topic.home()));
+          case ClientRequests.Subscribe(Topic topic, _, _) -> lacksHead(topic) || owesAnswer(topic);
           case ClientRequests.Unsubscribe(Topic topic) -> owesAnswer(topic);
           case ClientRequests.Say _ -> false;
         };
@@ -128,9 +128,13 @@ final class Subscriptions {
         && requests.awaitsHead(session.userName(), topic, delivery.feeds, session::askForTurn);
   }
 
-  /** A topic's requests are answered in order, and the one before may be waiting for a read. */
+  /**
+   * A topic's requests are answered in order, and the one before may be waiting for a read or a
+   * verdict.
+   */
   private boolean owesAnswer(Topic topic) {
-    return byTopic.get(topic) instanceof Subscription earlier && !earlier.isAnswered();
+    return requests.hasSetAside(topic)
+        || (byTopic.get(topic) instanceof Subscription earlier && !earlier.isAnswered());
   }
 
   private void open(ClientRequests.Subscribe request, long nowNanos) {

@@ -6,6 +6,7 @@ import static lantern.base.cluster.Invariants.check;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +72,9 @@ final class Filter {
   private final List<Watch> refused = new ArrayList<>();
   private final List<Watch> dropped = new ArrayList<>();
 
+  /** Unasked ones whose lanes {@linkplain LanePosition#noteRestart await a verdict}. */
+  private final Map<LanePosition, List<Watch>> doubted = new HashMap<>();
+
   Filter(Share share, Mirror mirror) {
     this.mirror = mirror;
     addLanes(share);
@@ -112,6 +116,7 @@ final class Filter {
     unasked.clear();
     refused.clear();
     dropped.clear();
+    doubted.clear();
     unfollowed.addAll(homes.keySet());
     follow(listed, batcher, nowNanos);
     for (var watch : watches.values()) if (watch.state != State.CURRENT) ask(watch);
@@ -130,12 +135,18 @@ final class Filter {
     unfollowed.removeAll(listed);
   }
 
-  /** Tells the homes of the positions that were given up, which may show a rollback. */
+  /**
+   * Tells the homes of the positions that were given up, which may show a rollback, and ends the
+   * waits for their verdicts.
+   */
   void testify(FrameBatcher<SliceRequest> batcher, long nowNanos) {
     for (var position : lanes.values()) {
       for (var testimony : position.testimonyDue(nowNanos)) {
         batcher.add(new SliceRequest.Testify(position.lane, testimony), nowNanos);
       }
+      position.reviewDoubt(nowNanos);
+      if (!position.isDoubted() && doubted.remove(position) instanceof List<Watch> waited)
+        unasked.addAll(waited);
     }
   }
 
@@ -233,6 +244,7 @@ final class Filter {
   private void take(SliceReply.Position position, Link from, long nowNanos) {
     var lane = laneOf(position);
     if (position.isRestart()) {
+      lane.noteRestart(position, nowNanos);
       for (var watch : watches.values()) {
         if (watch.state != State.CURRENT || !watch.lane.equals(lane)) continue;
         lane.countStaleHeads(1);
@@ -263,7 +275,8 @@ final class Filter {
 
   private void ask(Watch watch) {
     watch.state = State.UNASKED;
-    unasked.add(watch);
+    boolean waits = watch.lane.isDoubted() && watch.item.hasHead();
+    (waits ? doubted.computeIfAbsent(watch.lane, _ -> new ArrayList<>()) : unasked).add(watch);
   }
 
   /** Not while an answer is owed, which could be taken for that of a later watch. */

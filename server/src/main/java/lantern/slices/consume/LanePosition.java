@@ -1,5 +1,6 @@
 package lantern.slices.consume;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.base.cluster.Invariants.check;
 
 import java.util.List;
@@ -20,6 +21,9 @@ final class LanePosition {
   /** An age that another clock has measured is cut by one part in this many, for its drift. */
   private static final int DRIFT = 1000;
 
+  /** Under the time in which a replica must bring its gateway level. */
+  private static final long VERDICT_NANOS = SECONDS.toNanos(2);
+
   final LaneId lane;
   private final Recollection recollection = new Recollection();
   private @Nullable LogId at;
@@ -27,6 +31,9 @@ final class LanePosition {
 
   /** By the word of the replica that brought the epoch, which may have been in it for long. */
   private long epochBeganByNanos;
+
+  /** Until then, or until the epoch ends, no head that clients have been given is replaced. */
+  private OptionalLong doubtedUntilNanos = OptionalLong.empty();
 
   /** Some position in this epoch has come with a lag. */
   private boolean wasHeardInEpoch;
@@ -118,6 +125,26 @@ final class LanePosition {
     wasHeardInEpoch = position.asOfNanos().isPresent() || (wasHeardInEpoch && !isNewEpoch);
     at = next;
     asOfNanos = staleHeads == 0 ? positionAsOfNanos : earlier(asOfNanos, positionAsOfNanos);
+  }
+
+  /**
+   * Call it before a restart is taken. One into another term of the same epoch may cross a
+   * rollback, so the home is given the time to judge the position that is left.
+   */
+  void noteRestart(SliceReply.Position restart, long nowNanos) {
+    boolean mayCrossARecovery =
+        at != null && at.epoch().equals(restart.at().epoch()) && term != restart.term();
+    doubtedUntilNanos =
+        mayCrossARecovery ? OptionalLong.of(nowNanos + VERDICT_NANOS) : OptionalLong.empty();
+  }
+
+  boolean isDoubted() {
+    return doubtedUntilNanos.isPresent();
+  }
+
+  void reviewDoubt(long nowNanos) {
+    if (nowNanos - doubtedUntilNanos.orElse(nowNanos) >= 0)
+      doubtedUntilNanos = OptionalLong.empty();
   }
 
   /** Nothing says that the next position follows from the one that is left. */

@@ -53,6 +53,32 @@ class OwedSealsTest {
   }
 
   @Test
+  void aCursorWaitsForTheVerdictAndLetsOtherTopicsPass() {
+    reader.session.showSeals(desk, desk.read(at(9).text()));
+    reader.session.subscribe(BOARD, scene.after(BOARD, 0));
+    reader.session.unsubscribe(Scene.topic("other"));
+    reader.session.unsubscribe(BOARD);
+    scene.pass(2_000);
+    assertEquals(List.of("unsubscribed"), reader.take());
+
+    desk.take(new SealAnswer(at(10), List.of(at(1).digest(), at(9).digest())));
+    scene.pass(600);
+
+    assertEquals(List.of("subscribed 0 of 0", "unsubscribed", "seal 10"), reader.take());
+  }
+
+  @Test
+  void withNoVerdictItIsServedAfter5SecondsAndLiveAfter10() {
+    reader.session.showSeals(desk, desk.read(at(9).text()));
+    reader.session.subscribe(BOARD, scene.after(BOARD, 0));
+
+    scene.pass(6_000);
+    assertEquals(List.of("subscribed 0 of 0", "LAGGING"), reader.take());
+    scene.pass(5_000);
+    assertEquals("LIVE", reader.take().getLast());
+  }
+
+  @Test
   void oneThatDoesNotAskGetsNone() {
     reader.session.subscribe(BOARD, new Start.Latest());
 

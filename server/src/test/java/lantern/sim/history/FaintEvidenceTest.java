@@ -121,6 +121,24 @@ class FaintEvidenceTest {
   }
 
   @Test
+  void itsViewerIsResetBeforeItIsSentAnEventOfTheOtherHistory() {
+    begin(3);
+    var gateway = world.addGateway(topic.home());
+    var viewer = world.view(List.of(topic), List.of(gateway));
+    var snapshots = snapshots();
+    store();
+    Runnable mend = world.runFor(ofSeconds(5)).cut(List.of(gateway), home);
+    goBack(snapshots, Machine::restoreBlocks);
+    for (int i = 0; i < 2; i++) store();
+    long delivered = world.runFor(ofSeconds(20)).counts.get("events delivered");
+
+    mend.run();
+    world.runUntil("it is reset", () -> !viewer.resets.isEmpty());
+
+    assertEquals(delivered, world.counts.get("events delivered"));
+  }
+
+  @Test
   void aGatewayOfAnotherRegionIsAWitnessToo() {
     begin(3, 1);
     var far = world.in(1).getFirst();
