@@ -1,19 +1,13 @@
-# Running gateways refuse a home that was restored from before it grew
+# A gateway refused a home that was restored from before it grew
 
-This bug is open.
+**Found by** a model that was following the operator's guides on real processes.
 
-**Found by** a model that was following the operator's guides on real processes. It showed in 2 runs of 2.
+**How it showed.** A home that had grown from one voter to three was restored from an early backup. All three replicas worked, and a gateway that had stayed up remained unready.
 
-**Steps.**
+**Cause.** The gateway remembered three voters, and took a log with one for a stray's. Other regions already counted the replicas that hold such a log, but gateways were told only how many vote.
 
-1. Form a home of one replica, with a gateway, and back the replica up.
-2. Grow the home to three with `lantern members add`.
-3. Restore the first replica from that backup, marked, and start the other two on empty folders. Leave the gateway running.
+**Fix.** A replica's status gives both numbers. The holders count towards passing, and the gateway remembers only the voters, since holders may leave with no change to the log.
 
-**How it shows.** All three replicas are ready and publish, in a new epoch. The gateway stays unready and refuses publishes, and its viewers stay `cut_off`. Its log blames a config file that is right. It came back once both replicas had been added as voters again. With a backup from after the growth, it never leaves.
+**Test.** `StrayTest.butItFollowsARegionThatIsRestoredFromBeforeItGrew`.
 
-**Cause.** `Vetting.speaksForRegion` remembers three voters. The restored log has one, in another epoch, so each replica looks like a stray. Other regions believe such a home, because its mandate counts the replicas that hold its log. Gateways are given only the count of voters.
-
-**Not built.** Gateways could be given the mandate's count. They would then also remember newcomers as voters, and refuse a home of one that restarts while its newcomers are down. So the holders need a field of their own.
-
-**Test.** `StrayTest.butItFollowsARegionThatIsRestoredFromBeforeItGrew`, which is marked.
+**Cost.** One byte in each status, which 0.6.0 skips.

@@ -13,3 +13,5 @@
 **Test.** `FaintEvidenceTest.anotherRegionShowsSnapshotsFromBeforeARebuildUnderASlowClock`, and the two after it.
 
 **Cost.** About 30 bytes a minute for each dropped copy, while the home is in its epoch.
+
+**What is left.** The end is kept only in memory, so it is lost once every replica that held it has restarted. `thoughItHasRestartedMeanwhile` shows that, and is marked.

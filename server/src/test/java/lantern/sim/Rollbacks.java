@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
+import java.util.TreeMap;
 
 /**
  * Worlds in which every machine of every region goes back to a snapshot, or only loses power. No
- * replica is left that could tell the two apart, so only the clients' seals or a gateway can.
+ * process is left that could tell the two apart, so only the clients' seals can.
  */
 final class Rollbacks {
   private enum Disaster {
@@ -18,110 +18,78 @@ final class Rollbacks {
     BLOCK_SNAPSHOTS,
 
     /** No clock leaps, and no recovery follows. Only an unexpired entry can show it. */
-    REVERT_WITH_MEMORY,
-
-    /** The snapshots follow another attempt to bring the cluster back. */
-    SECOND_ATTEMPT
+    REVERT_WITH_MEMORY
   }
 
   private static final int ROUNDS = 3;
 
-  /** By then every witness has seen an entry that the snapshots lack. */
-  private static final Duration WITNESSED_AFTER = Duration.ofSeconds(8);
+  private Rollbacks() {}
 
-  private static final List<BiConsumer<Machine, Machine.Snapshot>> FIRST_ATTEMPTS =
-      List.of(Machine::restore, Machine::restoreBlocks, (machine, _) -> machine.wipe());
-
-  private final World world;
-
-  /** Null if a gateway is the only witness. */
-  private final SealTraffic seals;
-
-  private Rollbacks(World world, boolean hasClients) {
-    this.world = SealTraffic.takeSeals(world);
-    this.seals = hasClients ? new SealTraffic(world) : null;
+  /** Each seed also plays a world of {@link RepeatedRollbacks}. */
+  static Map<String, Long> run(long seed) {
+    var counts = new TreeMap<>(runWithSealsAlone(seed));
+    RepeatedRollbacks.run(seed).forEach((what, count) -> counts.merge(what, count, Long::sum));
+    return counts;
   }
 
-  static Map<String, Long> run(long seed) {
+  private static Map<String, Long> runWithSealsAlone(long seed) {
     var random = new SplittableRandom(seed);
     var replicas = random.ints(random.nextInt(1, 4), 1, 4).boxed().toList();
     var settings = Settings.draw(replicas, random);
     try (var world = new World(settings, random.nextLong())) {
       Seeds.showProductLog(world);
       world.judge.historyIsLost = true;
-      var rollbacks = new Rollbacks(world, seed % 4 != 0);
+      var seals = new SealTraffic(world);
       if (seed % 2 == 0) world.addGateway(world.any(world.topology.regions()));
-      rollbacks.play();
+      world.view(world.topics, world.hosts());
+      world.settle().author.start(MILLISECONDS.toNanos(300));
+      seals.requireAllExchanged();
+      for (int round = 0; round < ROUNDS; round++) {
+        strike(world, world.any(List.of(Disaster.values())));
+        seals.requireAllExchanged();
+      }
+      goBackBriefly(world);
+      seals.requireAllExchanged();
+      world.runFor(Duration.ofSeconds(3)).sealJudge.requireThatLanesEndedTogether();
       return world.counts;
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage() + "; " + settings, e);
     }
   }
 
-  private void play() {
-    if (seals != null) world.view(world.topics, world.hosts());
-    world.settle().author.start(MILLISECONDS.toNanos(300));
-    hearWitnesses();
-    for (int round = 0; round < ROUNDS; round++) strike(world.any(List.of(Disaster.values())));
-    goBackBriefly();
-    hearWitnesses();
-    world.runFor(Duration.ofSeconds(3)).sealJudge.requireThatLanesEndedTogether();
-  }
-
-  private void strike(Disaster disaster) {
-    var snapshots = takeSnapshots();
-    var calm = upTo(15);
-    world.runFor(calm);
+  private static void strike(World world, Disaster disaster) {
+    world.runFor(upTo(5, world));
+    var snapshots = world.machines.stream().map(Machine::snapshot).toList();
+    world.runFor(upTo(15, world));
     if (world.random.nextBoolean()) world.any(world.machines).kill().start();
-    world.runFor(upTo(15));
+    world.runFor(upTo(15, world));
     boolean expires = world.settings.retention().retention().toMinutes() == 0;
     world.trace(disaster.toString());
     world.count(disaster == Disaster.POWER_CUT ? "power cuts" : "rollbacks of every machine");
-    if (disaster == Disaster.SECOND_ATTEMPT) {
-      world.count("of those, second attempts");
-      goBack(snapshots, world.any(FIRST_ATTEMPTS));
-      hearWitnesses();
-      world.runFor(upTo(10).plusSeconds(3));
+    world.gateways.forEach(gateway -> gateway.kill(true));
+    for (var machine : world.machines) {
+      var snapshot = snapshots.get(machine.number);
+      machine.cutPower();
+      if (disaster == Disaster.REVERT_WITH_MEMORY && !expires) {
+        machine.revert(snapshot).disk.marker.hasClockLeapt = false;
+      } else if (disaster != Disaster.POWER_CUT) {
+        machine.restoreBlocks(snapshot);
+      }
     }
-    if (disaster == Disaster.POWER_CUT) {
-      goBack(snapshots, (_, _) -> {});
-    } else if (disaster == Disaster.REVERT_WITH_MEMORY && !expires) {
-      goBack(snapshots, (it, snapshot) -> it.revert(snapshot).disk.marker.hasClockLeapt = false);
-    } else {
-      goBack(snapshots, Machine::restoreBlocks);
-    }
-    world.runFor(upTo(20));
-    hearWitnesses();
-    if (disaster != Disaster.POWER_CUT && calm.compareTo(WITNESSED_AFTER) >= 0) {
-      world.runUntil("no epoch that has lost an entry goes on", world.sealJudge::areEpochsWhole);
-    }
+    world.settle().runFor(upTo(20, world));
   }
 
   /** So that a seal can have entries from both sides of the snapshots. */
-  private void goBackBriefly() {
-    var snapshots = takeSnapshots();
-    world.runFor(upTo(2).plusSeconds(1));
-    goBack(snapshots, Machine::restoreBlocks);
-  }
-
-  private List<Machine.Snapshot> takeSnapshots() {
-    return world.runFor(upTo(5)).machines.stream().map(Machine::snapshot).toList();
-  }
-
-  private void goBack(
-      List<Machine.Snapshot> snapshots, BiConsumer<Machine, Machine.Snapshot> restore) {
-    if (seals != null && world.random.nextBoolean()) world.gateways.forEach(it -> it.kill(true));
-    else world.gateways.forEach(_ -> world.count("gateways that stayed up"));
-    world.machines.forEach(it -> restore.accept(it.cutPower(), snapshots.get(it.number)));
+  private static void goBackBriefly(World world) {
+    world.runFor(upTo(5, world));
+    var snapshots = world.machines.stream().map(Machine::snapshot).toList();
+    world.runFor(upTo(2, world).plusSeconds(1));
+    world.gateways.forEach(gateway -> gateway.kill(true));
+    world.machines.forEach(it -> it.cutPower().restoreBlocks(snapshots.get(it.number)));
     world.settle();
   }
 
-  private void hearWitnesses() {
-    if (seals != null) seals.requireAllExchanged();
-    else world.runFor(Duration.ofSeconds(5));
-  }
-
-  private Duration upTo(int seconds) {
+  private static Duration upTo(int seconds, World world) {
     return Duration.ofMillis(world.random.nextInt(1000 * seconds));
   }
 }

@@ -276,7 +276,8 @@ public final class Replica {
   }
 
   public Voters voters() {
-    return new Voters(consensus.voters().size(), consensus.voterChanges());
+    return new Voters(consensus.voters().size(), consensus.voterChanges())
+        .backedBy(consensus.mandates().own(0).voters());
   }
 
   /** That of its home's first lane. */

@@ -58,12 +58,13 @@ final class Vetting {
 
   /**
    * A region that has shrunk keeps its epoch. So does an image from before it grew, but that has
-   * had fewer changes.
+   * had fewer changes. A region that was restored from before it grew has few voters too, but the
+   * rest hold their log.
    */
   private boolean speaksForRegion(Electorate its) {
     if (known.equals(Electorate.UNKNOWN)) return 2 * its.listed() > listed;
     return (its.epoch().equals(known.epoch()) && its.voters().changes() > known.voters().changes())
-        || 2 * Math.min(its.listed(), its.voters().count())
+        || 2 * Math.min(its.listed(), its.voters().backers())
             > Math.min(listed, known.voters().count());
   }
 }

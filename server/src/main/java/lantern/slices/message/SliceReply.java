@@ -181,7 +181,8 @@ public sealed interface SliceReply extends SliceMessage {
               .number(electorate.voters().count())
               .number(electorate.voters().changes())
               .int64(electorate.epoch().value())
-              .flag(readsWriters);
+              .flag(readsWriters)
+              .number(electorate.voters().backers());
     }
   }
 
@@ -256,8 +257,10 @@ public sealed interface SliceReply extends SliceMessage {
     var status = new Status(fitness, gateways, homes).withRoomFor(in.count());
     int listed = in.below(Integer.MAX_VALUE);
     var voters = new Voters(in.below(Integer.MAX_VALUE), in.count());
-    status = status.with(new Electorate(listed, voters, new Epoch(in.int64())));
-    return status.withReadsWriters(in.hasMore() && in.flag());
+    var epoch = new Epoch(in.int64());
+    boolean readsWriters = in.hasMore() && in.flag();
+    if (in.hasMore()) voters = voters.backedBy(in.below(Integer.MAX_VALUE));
+    return status.with(new Electorate(listed, voters, epoch)).withReadsWriters(readsWriters);
   }
 
   private static Home readHome(WireReader in) {

@@ -307,6 +307,20 @@ class FaintEvidenceTest {
   }
 
   @Test
+  @KnownBug("slow-clock-hides-a-rollback")
+  void thoughItHasRestartedMeanwhile() {
+    begin(1, 1);
+    var snapshots = snapshots();
+    var lost = store();
+    rebuildUnderASlowClock();
+    world.runFor(ofSeconds(2)).in(1).getFirst().cutPower().start();
+
+    goBack(snapshots, Machine::restoreBlocks);
+
+    assertEpochEnds(lost);
+  }
+
+  @Test
   void orLaterIfItWasCutOff() {
     begin(1, 1);
     var snapshots = snapshots();

@@ -1,12 +1,15 @@
 package lantern.sim.history;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
 import lantern.sim.Machine;
@@ -37,14 +40,73 @@ class OutnumberedTest {
     makeTheMistakeAndMendIt(home);
   }
 
-  private void makeTheMistakeAndMendIt(List<Machine> rebooted) {
+  @Test
+  @KnownBug("drill-folders-take-publishes")
+  void theTwoTakeNoPublishesOnceTheyHaveHeardIt() {
+    putOn(drillAndGoOn().drilled, mistaken);
+    home.forEach(Machine::start);
+    assertTheTwoRefusePublishes();
+
+    sound.kill();
+
+    assertTheTwoRefusePublishes();
+  }
+
+  /** They then hold just what they would after a real restore. */
+  @Test
+  @KnownBug("drill-folders-take-publishes")
+  void norBeforeThat() {
+    putOn(drillAndGoOn().drilled, mistaken);
+
+    mistaken.forEach(Machine::start);
+
+    assertTheTwoRefusePublishes();
+  }
+
+  @Test
+  @KnownBug("drill-folders-take-publishes")
+  void theThirdKeepsItsEventsThoughItsFolderWasCopied() {
+    var folders = drillAndGoOn();
+    putOn(folders.drilled, mistaken);
+    sound.restore(folders.real.get(sound.number));
+
+    home.forEach(Machine::start);
+    world.runFor(ofSeconds(20));
+
+    assertFalse(sound.logs.values().stream().anyMatch(it -> it.wasDropped));
+  }
+
+  private void assertTheTwoRefusePublishes() {
+    for (int i = 0; i < 20; i++) {
+      var outcome = world.publish(mistaken.get(i % 2), world.topics.getFirst());
+      assertFalse(outcome instanceof Outcome.Stored);
+      world.runFor(ofMillis(250));
+    }
+  }
+
+  private record Folders(List<Machine.Snapshot> drilled, List<Machine.Snapshot> real) {}
+
+  /** It leaves the home stopped. */
+  private Folders drillAndGoOn() {
+    var drilled = drill(ofSeconds(10));
+    store();
+    return new Folders(drilled, stopAll());
+  }
+
+  /** Gives the drill's folders, and leaves the home running on its own. */
+  private List<Machine.Snapshot> drill(Duration length) {
     world.judge.historyIsLost = true;
     var beforeTheDrill = stopAll();
     home.forEach(it -> it.restore(beforeTheDrill.get(it.number)));
-    world.settle();
+    world.settle().runFor(length);
     var drilled = stopAll();
     putOn(beforeTheDrill, home);
     world.settle();
+    return drilled;
+  }
+
+  private void makeTheMistakeAndMendIt(List<Machine> rebooted) {
+    var drilled = drill(Duration.ZERO);
     long acknowledged = store().seq();
     var real = stopAll();
 

@@ -13,7 +13,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
@@ -209,7 +208,6 @@ class StrayTest {
   }
 
   @Test
-  @KnownBug("gateway-shuns-a-restored-home")
   void butItFollowsARegionThatIsRestoredFromBeforeItGrew() {
     create(Settings.of(3));
     store(stray.listing(List.of(stray)).start());
