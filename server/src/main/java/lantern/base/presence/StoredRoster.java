@@ -31,6 +31,11 @@ public record StoredRoster(
    */
   public record Handover(long term, long zeroMillis, List<Long> lastsSeconds, List<Long> ended) {}
 
+  /** The same under every leader. Senders' ids are random, so two sums do not meet. */
+  public static long connection(long sender, long serial) {
+    return sender + serial;
+  }
+
   /** Null if it is no roster. */
   public static @Nullable StoredRoster parse(byte[] data) {
     String json = new String(data, UTF_8);

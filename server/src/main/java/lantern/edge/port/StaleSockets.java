@@ -23,9 +23,10 @@ final class StaleSockets {
 
   private static final class Question {
     final long askedNanos;
-    int reviewsLeft = REVIEWS_TO_ANSWER;
+    long reviewsLeft;
 
-    Question(long askedNanos) {
+    Question(long askedNanos, long backlogNanos) {
+      this.reviewsLeft = REVIEWS_TO_ANSWER + backlogNanos / REVIEW_NANOS;
       this.askedNanos = askedNanos;
     }
   }
@@ -43,6 +44,11 @@ final class StaleSockets {
     this.subscribers = subscribers;
     this.admission = admission;
     this.reviewedNanos = nowNanos;
+  }
+
+  /** The time to half a second, which costs no look at the clock. */
+  long roughNanos() {
+    return reviewedNanos;
   }
 
   void noteRefused(Subscriber subscriber, String user, long nowNanos) {
@@ -63,7 +69,7 @@ final class StaleSockets {
     if (one.user() instanceof String user
         && admission.atTokensLimit.containsKey(user)
         && !refused.containsKey(one)
-        && asked.putIfAbsent(one, new Question(System.nanoTime())) == null) {
+        && asked.putIfAbsent(one, new Question(System.nanoTime(), one.backlogNanos())) == null) {
       one.askForSignOfLife();
     }
   }

@@ -162,6 +162,11 @@ abstract class Subscriber extends Client implements Outlet {
     if (session != null && session.waitingRequests() == 0) session.say(new Frame.Ping());
   }
 
+  /** How long a question may wait behind what it has been sent, in buffers that we cannot see. */
+  long backlogNanos() {
+    return 0;
+  }
+
   /** Whether it has given no sign of life since it was asked for one. */
   boolean hasVanishedSince(long askedNanos) {
     return Transport.hasAcknowledgedNothingFor(System.nanoTime() - askedNanos, wire.channel());

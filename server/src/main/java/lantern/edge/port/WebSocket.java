@@ -53,6 +53,11 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   private static final int REQUEST_OVERHEAD_BYTES = 256;
   private static final long AUTH_WITHIN_SECONDS = 10;
 
+  /** At 50 kbit/s, which is under the slowest links in use. */
+  private static final long SLOW_BYTE_NANOS = 160_000;
+
+  private static final long MAX_BACKLOG_NANOS = SECONDS.toNanos(60);
+
   // From RFC 6455, sections 1.3 and 5.2.
   private static final String ACCEPT_GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
   private static final int FINAL_TEXT = 0x81;
@@ -90,6 +95,9 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   /** It has sent nothing since it was last asked for a sign of life. */
   private boolean isAwaited;
+
+  /** When a slow link will have carried all that it has been sent. */
+  private long carriedNanos = openedNanos;
 
   WebSocket(Shard shard, ClientWire wire) {
     super(shard, wire);
@@ -278,6 +286,11 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     return isAwaited && !shard.hasYetToRead(wire.channel());
   }
 
+  @Override
+  long backlogNanos() {
+    return Math.clamp(carriedNanos - shard.staleSockets.roughNanos(), 0, MAX_BACKLOG_NANOS);
+  }
+
   private void leaveRooms(boolean mayReturn) {
     if (rosters != null) rosters.attendee.end(mayReturn);
   }
@@ -404,6 +417,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   }
 
   private void putHeader(int finAndOpcode, int length) {
+    carriedNanos = shard.staleSockets.roughNanos() + backlogNanos() + length * SLOW_BYTE_NANOS;
     wire.put(finAndOpcode);
     if (length < 126) {
       wire.put(length);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import lantern.base.presence.MemberNote;
+import lantern.base.presence.StoredRoster;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
@@ -55,6 +56,9 @@ public final class Attendee {
 
     /** The same tab has since joined on another of this thread's connections. */
     boolean hasGivenWay;
+
+    /** Where it last did so. */
+    @Nullable LocalRoom gaveWayIn;
 
     /** Since when the room's roster has lacked it. */
     OptionalLong missedNanos = OptionalLong.empty();
@@ -186,7 +190,7 @@ public final class Attendee {
     if (!(find(it -> it.roster.equals(roster)) instanceof Joined room)) return false;
     if (!(presence.read(data) instanceof Presence.Reading read)) return false;
     if (room.tab instanceof Tab tab) tab.room.noteRoster(read.roster().members() == null);
-    if (!read.roster().includes(nameIn(room))) {
+    if (!read.roster().includes(nameIn(room)) || isUncounted(room, read.roster())) {
       if (room.missedNanos.isEmpty()) room.missedNanos = OptionalLong.of(presence.nowNanos());
       return false;
     }
@@ -194,6 +198,18 @@ public final class Attendee {
     room.missedNanos = OptionalLong.empty();
     if (wasMissed) room.sentDigest = 0;
     return read.digest() != room.sentDigest;
+  }
+
+  /** A count names nobody, but a leave on another connection may have taken this tab out of it. */
+  private boolean isUncounted(Joined room, StoredRoster roster) {
+    if (roster.members() != null) return false;
+    if (room.hasGivenWay)
+      return !requireNonNull(room.gaveWayIn).oldestFirst.containsKey(nameIn(room));
+    return room.tab instanceof Tab tab
+        && roster.handover() instanceof StoredRoster.Handover handover
+        && handover
+            .ended()
+            .contains(StoredRoster.connection(tab.room.notes.sender, tab.arrival.serial()));
   }
 
   /** Sends a roster that it has just considered. */
@@ -229,6 +245,7 @@ public final class Attendee {
     Joined room = requireNonNull(find(it -> tab.equals(it.tab)));
     room.tab = null;
     room.hasGivenWay = true;
+    room.gaveWayIn = tab.room;
     if (connection == null) leave(room);
   }
 

@@ -30,7 +30,7 @@ final class LaneNotes {
 
   private final Presence presence;
   private final Topic address;
-  private final long sender;
+  final long sender;
   private final Map<Topic, LocalRoom> rooms = new LinkedHashMap<>();
   private final SequencedSet<LocalRoom> changed = new LinkedHashSet<>();
 
@@ -68,13 +68,11 @@ final class LaneNotes {
     }
   }
 
-  /** A room that loses more at once is large, and may count a tab's earlier connection. */
   void noteLeave(Tab tab, long nowNanos) {
     tab.leftNanos = nowNanos;
     tab.room.leavers.add(tab);
     leavers.add(tab);
     noteChange(tab.room);
-    if (tab.room.leavers.size() > MemberNote.MAX_LISTED) forget(tab.room.leavers.getFirst());
   }
 
   /** The leader has been told that its last room is empty. */
@@ -116,13 +114,18 @@ final class LaneNotes {
     boolean isAnswered = outcome instanceof Outcome.Stored;
     long taken = outcome instanceof Outcome.Stored stored ? stored.cursor().seq() : 0;
     (isAnswered ? presence.meters.notesTaken : presence.meters.notesFailed).increment();
+    boolean hasMore = wasFull;
     for (int i = 0; i < sent.size(); i++) {
       LocalRoom room = sent.get(i);
-      if (i < taken) room.noteTaken(note.parts().get(i));
-      else room.sendAgain(note.parts().get(i));
+      if (i >= taken) {
+        room.sendAgain(note.parts().get(i));
+      } else if (room.noteTaken(note.parts().get(i))) {
+        noteChange(room);
+        hasMore = true;
+      }
       forgetIfDone(room);
     }
-    hasMoreAtOnce = isAnswered && (wasFull || taken < sent.size());
+    hasMoreAtOnce = isAnswered && (hasMore || taken < sent.size());
     if (outcome instanceof Outcome.Stored(_, boolean hasUnstoredLeaves)) {
       lastAnswered = note.number();
       if (!hasUnstoredLeaves)

@@ -1,9 +1,11 @@
 package lantern.edge.presence;
 
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import lantern.base.presence.MemberNote;
 import lantern.base.topic.Topic;
 
@@ -16,7 +18,7 @@ final class LocalRoom {
   final SequencedMap<String, Tab> oldestFirst = new LinkedHashMap<>(2);
 
   /** Those that have left, until a stored roster shows it. */
-  final List<Tab> leavers = new ArrayList<>(0);
+  final Set<Tab> leavers = new LinkedHashSet<>(0);
 
   /** How many of them the present leader has taken. */
   int takenCount;
@@ -64,7 +66,10 @@ final class LocalRoom {
             ? List.of()
             : oldestFirst.values().stream().map(tab -> tab.describe(nowNanos)).toList();
     var leaves =
-        leavers.stream().filter(tab -> !tab.isLeaveTaken).map(tab -> tab.describeLeave(nowNanos));
+        leavers.stream()
+            .filter(tab -> !tab.isLeaveTaken)
+            .limit(MemberNote.MAX_LISTED)
+            .map(tab -> tab.describeLeave(nowNanos));
     int count = oldestFirst.size();
     var part =
         new MemberNote.Part(
@@ -74,11 +79,15 @@ final class LocalRoom {
     return part;
   }
 
-  void noteTaken(MemberNote.Part part) {
+  /** Returns whether it has more leaves than the part could hold. */
+  boolean noteTaken(MemberNote.Part part) {
     takenCount = admittedCount = part.count();
-    for (var leave : part.leaves()) {
-      for (Tab tab : leavers) tab.isLeaveTaken |= tab.arrival.serial() == leave.serial();
-    }
+    if (part.leaves().isEmpty()) return false;
+    var serials = new HashSet<Long>();
+    for (var leave : part.leaves()) serials.add(leave.serial());
+    for (Tab tab : leavers) tab.isLeaveTaken |= serials.contains(tab.arrival.serial());
+    return part.leaves().size() == MemberNote.MAX_LISTED
+        && leavers.stream().anyMatch(tab -> !tab.isLeaveTaken);
   }
 
   /** The leader may not have taken that part. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import lantern.base.presence.MemberNote;
 import lantern.base.presence.MemberNote.Member;
+import lantern.base.presence.StoredRoster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +27,6 @@ final class TabEntry {
   record Version(long sender, long serial, long joinedNanos) {
     boolean isAfter(Version other) {
       return sender == other.sender ? serial > other.serial : joinedNanos > other.joinedNanos;
-    }
-
-    /** The same under every leader. Senders' ids are random, so two sums do not meet. */
-    long connection() {
-      return sender + serial;
     }
   }
 
@@ -122,7 +118,7 @@ final class TabEntry {
     Claim best = null;
     for (Claim claim : claims) {
       if (nowNanos >= claim.expiryNanos()) continue;
-      long connection = claim.version.connection();
+      long connection = StoredRoster.connection(claim.sender.id, claim.member.serial());
       if (endedBefore.contains(connection) || (departure != null && departure.ends(claim))) {
         ended.add(connection);
       } else {

@@ -120,6 +120,18 @@ class MembersTest {
   }
 
   @Test
+  void oneWhosePingWaitsBehindEventsInABufferKeepsItsTopics() throws Exception {
+    port.topics.publish(BOARD, new byte[50_000]);
+    String token = tokenForOneTopic();
+    // Like a proxy, it takes the event at once. Its client would need 6 s for that.
+    port.webSocket(token).say(SUBSCRIBE).expectFrame("subscribed").event();
+    Caller second = port.webSocket(token);
+    assertTrue(second.say(SUBSCRIBE).event().contains("'limit':'token'"));
+    Thread.sleep(6000);
+    assertTrue(second.say(SUBSCRIBE).event().contains("'limit':'token'"));
+  }
+
+  @Test
   @KnownBug("dead-stream-behind-a-proxy")
   void aStreamThatOnlyAProxyTakesGivesWayToo() throws Exception {
     String token = tokenForOneTopic();

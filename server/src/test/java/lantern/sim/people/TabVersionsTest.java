@@ -108,6 +108,28 @@ class TabVersionsTest {
   }
 
   @Test
+  void aLargeRoomCountsAConnectionThatOutlastsALeaveOfItsTab() {
+    open(Settings.of(3));
+    for (int i = 0; i < 60; i++) gathering.join(room, List.of(follower()));
+    Guest bob = join(leader());
+    for (Host host : List.of(follower(), leader())) {
+      bob.leaveOnASecondConnection(host);
+      world.runFor(ofSeconds(5));
+      anaCounts(62, ofSeconds(5));
+    }
+  }
+
+  @Test
+  void aLargeRoomThatEmptiesDuringAnElectionCountsNobodyWhoLeft() {
+    open(Settings.of(3));
+    for (int i = 0; i < 200; i++) gathering.join(room, world.gateways);
+    gathering.requireRightWithin(ofSeconds(10));
+    leader().kill();
+    gathering.guests.stream().skip(1).forEach(Guest::leave);
+    gathering.requireRightWithin(ofSeconds(20));
+  }
+
+  @Test
   void anElectionDoesNotLengthenAStay() {
     open(Settings.of(3));
     var gateway = world.addGateway(room.home());
