@@ -77,14 +77,12 @@ for (const [flaw, refused] of [
     t.after(() => query('delete from outbox'));
     gate.hold(refused);
     await rig.edit(refused);
-    // A malformed one is set aside unsent.
-    await until('it is found', () => gate.isHolding || relay.log.includes(refused));
+    if (flaw === 'malformed') await until('it is set aside', () => relay.log.includes(refused));
+    else await until('it is tried', () => gate.isHolding);
     await rig.edit(topic);
     await until('the edit arrives', () => Object.keys({ ...pages[0]?.cards }).length === 2);
-    ok(
-      !(gate.isHolding && /rows wait/.test(relay.log)),
-      'the relay had not yet given up on the answer',
-    );
+    if (flaw === 'malformed') ok(!gate.isHolding, 'it was never sent');
+    else ok(!/rows wait/.test(relay.log), 'the relay had not yet given up on the answer');
   });
 }
 
