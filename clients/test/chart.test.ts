@@ -35,7 +35,7 @@ test('a rollout takes no pod until the last one votes, and this one can be spare
 
   equal(spec.replicas, 5);
   equal(spec.updateStrategy, undefined, 'the default takes one pod at a time');
-  equal(replica.startupProbe.httpGet.path, '/votez');
+  equal(replica.startupProbe.httpGet.path, '/votez?non_voter=ok');
   match(replica.lifecycle.preStop.exec.command.join(), /GET \/stopz/);
   match(JSON.stringify(spec.template.metadata), /safe-to-evict":"false"/);
   equal(replica.resources.requests.cpu, '3');

@@ -69,7 +69,7 @@ spec:
             limits: {memory: {{ quote $values.memory }}}
           # A pod is not Ready, so the next is not taken, until it votes. It may wait days for that.
           startupProbe:
-            httpGet: {path: /votez, port: admin}
+            httpGet: {path: "/votez?non_voter=ok", port: admin}
             periodSeconds: 2
             timeoutSeconds: 3
             failureThreshold: 1000000

@@ -50,9 +50,11 @@ public final class ReplicaProbe {
     return notReady(report());
   }
 
-  Optional<String> notVoting() throws Stuck {
+  Optional<String> notVoting(boolean mayBeNoVoter) throws Stuck {
     ReplicaReport report = report();
-    return notReady(report).or(report::notVoting);
+    return notReady(report)
+        .or(report::notVoting)
+        .or(() -> mayBeNoVoter ? Optional.empty() : report.notAVoter());
   }
 
   Reading read() throws Stuck {

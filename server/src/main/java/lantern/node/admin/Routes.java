@@ -70,7 +70,7 @@ final class Routes implements Guard.Router {
           case "GET /readyz" -> AdminReply.readiness(probe.notReady());
           case "GET /votez" ->
               probe
-                  .notVoting()
+                  .notVoting("non_voter=ok".equals(exchange.getRequestURI().getQuery()))
                   .map(why -> AdminReply.text(503, why))
                   .orElse(AdminReply.text(200, "ok"));
           case "GET /stopz" ->

@@ -46,6 +46,13 @@ public record ReplicaReport(
     return Optional.empty();
   }
 
+  /** What to do if some lane does not have it as a voter, which no wait will change. */
+  public Optional<String> notAVoter() {
+    return groups.stream().allMatch(group -> group.voters().contains(id))
+        ? Optional.empty()
+        : Optional.of("it is not a voter; run `lantern members add " + id + "`");
+  }
+
   /** Why it should not be stopped now. */
   public Optional<String> whyNeeded() {
     if (isNeeded()) return Optional.of("its region needs its vote");

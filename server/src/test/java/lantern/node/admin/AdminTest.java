@@ -101,6 +101,17 @@ class AdminTest {
   }
 
   @Test
+  void aReplicaThatIsNoVoterDoesNotSayThatItVotes() throws Exception {
+    replica.isVoter = false;
+
+    var reply = send(request("/votez"));
+
+    assertEquals(503, reply.statusCode());
+    assertTrue(reply.body().contains("lantern members add"), reply.body());
+    assertEquals(200, send(request("/votez?non_voter=ok")).statusCode());
+  }
+
+  @Test
   void aRolloutWaitsAtAReplicaThatHasNoTokenKeys() throws Exception {
     var emptyServer = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     emptyServer.start();

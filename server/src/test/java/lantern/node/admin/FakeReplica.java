@@ -58,6 +58,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
   volatile String refusal;
   volatile boolean dead;
   volatile boolean isNeeded;
+  volatile boolean isVoter = true;
 
   private final Security security;
 
@@ -112,7 +113,17 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             .mapToObj(
                 lane ->
                     new GroupReport(
-                        lane, 1, ID, List.of(ID), false, true, true, isNeeded, 9, 1, null))
+                        lane,
+                        1,
+                        ID,
+                        isVoter ? List.of(ID) : List.of(),
+                        false,
+                        isVoter,
+                        true,
+                        isNeeded,
+                        9,
+                        1,
+                        null))
             .toList();
     var relay =
         new RelayReport(

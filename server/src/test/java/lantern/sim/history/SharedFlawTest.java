@@ -32,20 +32,11 @@ class SharedFlawTest {
 
   @Test
   void aHomeThatGrewFromAShortLogKeepsItThroughARestart() {
-    world = new World(settings(3), 1);
-    home = world.in(0);
-    var first = home.getFirst();
-    first.listing(List.of(first)).start();
-    world.runUntil("it has formed", () -> world.isWell(first));
-    world.runFor(ofSeconds(1));
-    write(200);
+    var first = beginWithOneOfThree();
     loseTheStart(first);
     world.judge.historyIsLost = true;
     world.runUntil("it goes on", () -> world.isWell(first.start()));
-    first.ownFile = null;
-    first.relist();
-    world.settle();
-    home.forEach(this::addVoter);
+    grow();
     write(2);
 
     home.forEach(Machine::kill);
@@ -153,6 +144,41 @@ class SharedFlawTest {
     home.forEach(it -> it.restore(spliced(it.snapshot(), early.get(it.number))));
 
     assertIsKeptUntilGivenUp();
+  }
+
+  @Test
+  @KnownBug("restore-undoes-members-add")
+  void aBackupFromBeforeTheHomeGrewAcknowledgesNothingAlone() {
+    var first = beginWithOneOfThree();
+    var backup = first.snapshot();
+    grow();
+
+    world.judge.excuseLoss(first.region);
+    home.forEach(Machine::wipe);
+    first.restore(backup);
+    awaitTheHome();
+    home.subList(1, 3).forEach(Machine::kill);
+
+    assertFalse(world.publish(first, world.topics.getFirst()) instanceof Outcome.Stored);
+  }
+
+  private Machine beginWithOneOfThree() {
+    world = new World(settings(3), 1);
+    home = world.in(0);
+    var first = home.getFirst();
+    first.listing(List.of(first)).start();
+    world.runUntil("it has formed", () -> world.isWell(first));
+    world.runFor(ofSeconds(1));
+    write(200);
+    return first;
+  }
+
+  private void grow() {
+    var first = home.getFirst();
+    first.ownFile = null;
+    first.relist();
+    world.settle();
+    home.forEach(this::addVoter);
   }
 
   private static Settings settings(Integer... replicas) {
