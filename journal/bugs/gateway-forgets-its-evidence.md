@@ -8,6 +8,6 @@
 
 **Fix.** Positions now come with their term. The gateway itself keeps each one that it is moved from, and repeats it to the home through whichever replica it uses, in any region. [One judge](../one-judge-of-witnesses.md) holds it against the lineage, as it does a seal's entry.
 
-**Test.** `FaintEvidenceTest`, from `soDoesOneThatFirstReturnsToAReplicaWhichIsSplitOff` to `aGatewayOfAnotherRegionIsAWitnessToo`. In a quarter of the `rollbacks` seeds a gateway is now the only witness.
+**Test.** `FaintEvidenceTest`, from `soDoesOneThatFirstReturnsToAReplicaWhichIsSplitOff` to `aGatewayOfAnotherRegionIsAWitnessToo`. Each `rollbacks` seed now plays a second world, and in a quarter of those a gateway is the only witness.
 
 **Cost.** About 6 bytes in each position that a replica sends. A kept position is told about ten times in its first two minutes, and then once a minute. Processes of 0.6.0 skip both.

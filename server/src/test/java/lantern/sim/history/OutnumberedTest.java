@@ -67,13 +67,15 @@ class OutnumberedTest {
   @KnownBug("drill-folders-take-publishes")
   void theThirdKeepsItsEventsThoughItsFolderWasCopied() {
     var folders = drillAndGoOn();
+    var lane = world.topics.getFirst().lane(world.topology);
+    var epoch = sound.logs.get(lane).last().epoch();
     putOn(folders.drilled, mistaken);
     sound.restore(folders.real.get(sound.number));
 
     home.forEach(Machine::start);
     world.runFor(ofSeconds(20));
 
-    assertFalse(sound.logs.values().stream().anyMatch(it -> it.wasDropped));
+    assertEquals(epoch, sound.logs.get(lane).last().epoch());
   }
 
   private void assertTheTwoRefusePublishes() {
