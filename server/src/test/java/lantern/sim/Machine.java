@@ -14,6 +14,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Room;
+import lantern.node.replica.CopyAges;
 import lantern.storage.disk.SimulatedDisk;
 
 /** A replica's host: a disk, a clock, and the process when one runs. */
@@ -75,6 +76,7 @@ public final class Machine extends Host {
 
   private final List<Runnable> waitingForDisk = new ArrayList<>();
   private int diskHangs;
+  private List<CopyAges.Age> copyAges = List.of();
   private long restoredToken;
 
   Machine(World world, int number, ReplicaId id) {
@@ -122,8 +124,10 @@ public final class Machine extends Host {
   /** It stays down if it refuses its folder. */
   public Machine start() {
     off = false;
+    if (process != null) return this;
     try {
-      if (process == null) process = new Instance(this);
+      process = new Instance(this);
+      process.replica.copyAges().recall(copyAges);
     } catch (IOException refusal) {
       world.trace(this + " refuses its folder: " + refusal.getMessage());
       world.count("starts refused");
@@ -138,6 +142,7 @@ public final class Machine extends Host {
       wasHarmed |= logs.get(lane.id()).wasInstalled && !lane.survivesRestart();
     }
     List.copyOf(process.ends).forEach(Wires.End::close);
+    copyAges = process.replica.copyAges().toKeep();
     process.end();
     process = null;
     return this;
@@ -149,6 +154,7 @@ public final class Machine extends Host {
     kill();
     off = true;
     resetClock();
+    copyAges = List.of();
     wasHarmed = true;
     disk.losePower();
     return this;
@@ -243,6 +249,7 @@ public final class Machine extends Host {
 
   private Machine replaceDisk(Runnable replacement) {
     kill();
+    copyAges = List.of();
     wasReplaced = true;
     diskIsBad = true;
     wasHarmed = true;

@@ -89,6 +89,7 @@ public final class Replica {
   private final Endpoint rollCall;
   private final Publishing publishing;
   private final RevocationCopier revocations;
+  private final CopyAges copyAges;
   private final LevelQuestion levelQuestion;
   private final Relay relay;
   private final Column column;
@@ -173,6 +174,7 @@ public final class Replica {
     revocations =
         new RevocationCopier(
             topology, homeLanes, consensus, levels, publishing, wallMillis, nowNanos);
+    copyAges = new CopyAges(region, lanes, nowNanos);
     levelQuestion = new LevelQuestion(region);
     var reserve = new PullWindow.Reserve(budgets.reserveBytes(), budgets.windowBytes());
     topology.follow(() -> reserve.setLaneBytes(listed.shareOf(budgets.windowBytes())));
@@ -322,6 +324,7 @@ public final class Replica {
     }
     upgrade.turn(nowNanos);
     revocations.turn(nowNanos);
+    copyAges.turn(home -> standingSinceStart(home, nowNanos), nowNanos);
   }
 
   private long endWholeTurn(long nowNanos) {
@@ -436,9 +439,17 @@ public final class Replica {
     return done ? Optional.empty() : Optional.of(doing);
   }
 
-  /** A home is as fresh as the stalest of its lanes that are kept here. */
+  public CopyAges copyAges() {
+    return copyAges;
+  }
+
   public Standing standing(Region home, long nowNanos) {
     if (!topology.keeps(region, home)) return new Standing(OptionalLong.empty(), true);
+    return copyAges.complete(home, standingSinceStart(home, nowNanos), nowNanos);
+  }
+
+  /** A home is as fresh as the stalest of its lanes that are kept here. */
+  private Standing standingSinceStart(Region home, long nowNanos) {
     boolean cutOff =
         home.equals(region)
             ? publishing.isHomeSilent(home, nowNanos)

@@ -51,6 +51,7 @@ import lantern.node.net.AddressBook;
 import lantern.node.net.NetworkReport;
 import lantern.node.net.PeerNetwork;
 import lantern.node.replica.Controls;
+import lantern.node.replica.CopyAges;
 import lantern.node.replica.PublishInbox;
 import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
@@ -244,6 +245,10 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  CopyAges copyAges() {
+    return replica.copyAges();
   }
 
   SealDesk seals() {

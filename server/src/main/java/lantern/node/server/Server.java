@@ -148,9 +148,12 @@ public final class Server implements LiveConfig.Subject {
             config, self, security.peerTls(), indexes, replica, gateway.publishBytes());
     departures =
         new DepartureBook(data.resolve("gateways"), gateways::departed, gateways::gateways);
-    Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("departures").daemon().factory())
-        .scheduleWithFixedDelay(departures::save, 1, 1, TimeUnit.SECONDS);
+    var ages = new AgesFile(data.resolve("ages"), replica.copyAges());
+    var scribe =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("small-files").daemon().factory());
+    scribe.scheduleWithFixedDelay(departures::save, 1, 1, TimeUnit.SECONDS);
+    scribe.scheduleWithFixedDelay(ages::save, 1, 1, TimeUnit.SECONDS);
     replica.start(peerAddress, gateways.networks());
     Admin.start(
         binding.of(listed.admin()),

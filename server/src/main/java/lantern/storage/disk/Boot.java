@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.UUID;
 
 /**
@@ -13,7 +14,7 @@ import java.util.UUID;
  *     whichever is later. After a revert, NTP may take days to slew the wall clock right, but a
  *     hypervisor's hardware clock follows its host at once.
  */
-record Boot(long id, long atSeconds, Duration uptime) {
+public record Boot(long id, long atSeconds, Duration uptime) {
   private static final Duration LEAST_REVERT = Duration.ofSeconds(10);
 
   /** A machine that has just booted may still be setting its clock. */
@@ -22,6 +23,15 @@ record Boot(long id, long atSeconds, Duration uptime) {
   /** Where it is read. Tests have their own. */
   interface Source {
     Boot read() throws IOException;
+  }
+
+  /** Empty on a machine that does not say. */
+  public static OptionalLong currentId() {
+    try {
+      return OptionalLong.of(ofLinux().id);
+    } catch (IOException notLinux) {
+      return OptionalLong.empty();
+    }
   }
 
   static Boot ofLinux() throws IOException {

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -196,6 +197,20 @@ class RevokingTest {
     }
   }
 
+  @Test
+  @KnownBug("moved-folder-voids-tokens")
+  void movingAnOnlyReplicasFolderVoidsNoToken() {
+    try (var alone = new World(Settings.of(1), 1)) {
+      alone.orders.keepGiving();
+      var all = new Revoker(alone.settle().runFor(ofSeconds(30)));
+      var machine = alone.machines.getFirst();
+      alone.judge.excuseLoss(machine.region);
+      machine.restore(machine.kill().snapshot()).start();
+      var good = all.hold(token("cy", null, 25), alone.machines);
+      alone.runUntil("it is served", good::hasEveryTopic);
+    }
+  }
+
   private static void rebuild(World alone, Revoker all, long second) {
     alone.orders.keepGiving();
     all.wallAheadMillis = second * 1000;
@@ -251,9 +266,18 @@ class RevokingTest {
 
   @Test
   void aRegionThatRestartsInALastingCutServesItsOwnHomeAndNoTokenPastItsLag() {
-    var home = world.in(0).getFirst();
+    requireNoTokenPastItsLag(Machine::kill);
+  }
+
+  @Test
+  void norDoesOneThatRebootsAndCannotTellItsLag() {
+    requireNoTokenPastItsLag(Machine::cutPower);
+  }
+
+  private void requireNoTokenPastItsLag(Consumer<Machine> stop) {
+    var home = world.runFor(ofSeconds(2)).in(0).getFirst();
     var far = world.in(1);
-    far.forEach(Machine::kill);
+    far.forEach(stop);
     revoker.insist(home, Revocation.ofUser("ana", 200), List.of(home.region));
     world.cut(far, world.in(0));
     far.forEach(Machine::start);
@@ -264,10 +288,20 @@ class RevokingTest {
   }
 
   @Test
-  @KnownBug("restart-in-a-cut-refuses-tokens")
   void aRegionThatRestartsInALastingCutGoesOnServingWhatItHas() {
+    requireServesWhatItHas(Machine::kill);
+  }
+
+  @Test
+  @KnownBug("reboot-in-a-cut-refuses-tokens")
+  void soDoesOneThatReboots() {
+    world.runFor(ofSeconds(2));
+    requireServesWhatItHas(Machine::cutPower);
+  }
+
+  private void requireServesWhatItHas(Consumer<Machine> stop) {
     var far = world.in(1);
-    far.forEach(Machine::kill);
+    far.forEach(stop);
     world.cut(far, world.in(0));
     far.forEach(Machine::start);
     var good = revoker.hold(ANA, far);
