@@ -7,7 +7,9 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Consensus and recovery
 
 - [Forming on an order](forming-on-an-order.md)
-- [Settings in the log](settings-in-the-log.md). Not built yet.
+- [Settings in the log](settings-in-the-log.md)
+- [One judge of witnesses](one-judge-of-witnesses.md)
+- [Histories that look alike](histories-that-look-alike.md)
 - [Seals](seals.md)
 - [Revoking](revoking.md)
 - [Presence](presence.md)

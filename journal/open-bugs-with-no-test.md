@@ -24,6 +24,8 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Two replicas on a drill's folders take publishes | [The fix for the erased third folder](bugs/two-drill-folders-erase-the-real-one.md) leaves it | None has been written yet |
 | Python's first event in `atexit`, and its other classes after the main thread | [The fix for `Publisher`](bugs/python-fails-once-main-has-returned.md) leaves them | Two drafts were not seen to fail for that reason. The first needs Python 3.12 |
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
+| A slow uplink fails a batch | With `tc` at 64 kbit/s, none of 4 events of 60 kB was acknowledged, in each library. Timed-out requests go on filling the link | None has been written yet. It needs a shaped link |
+| Pages say `lagging` while PostgreSQL is out of connections | [The fix for the relay's stall](bugs/full-database-starves-the-relay.md) | None has been written yet |
 | Refusals for a missed window are not counted | One run, on one replica | None has been written yet |
 | A simulated run of config changes does not end | `scripts/simulate 7310003 1 configs` waits for the lock in `FloorFile.storeLanes`. A simulated worker has probably stopped in an fsync while it holds that, which would be a fault of the simulator alone | A test of it would hang |
 
