@@ -11,3 +11,5 @@
 **Test.** In `clients/conformance/particular.test.ts`: "once a subscription is done, its cursor covers the last event".
 
 **Cost.** None.
+
+**What a second tester found.** A listener that closed its subscription and then waited for `done()` hung. That listener now gets a future that is already complete.

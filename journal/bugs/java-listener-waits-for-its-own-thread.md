@@ -11,3 +11,5 @@
 **Test.** In `clients/conformance/particular.test.ts`: "a listener that would wait for its own thread is told so".
 
 **Cost.** None.
+
+**A wrong first version** also guarded every future that depends on `started()`. A second tester showed that this refused a listener that waits for its snapshot. So a wait through `allOf` still hangs.

@@ -37,7 +37,10 @@ final class JavaUses {
   private static String cursorOnceDone(String address) {
     try (var subscriber = TopicSubscriber.to(address).build()) {
       var own = new CompletableFuture<TopicSubscription>();
-      var subscription = subscriber.subscribe(TOPIC, "0", _ -> own.join().close());
+      var subscription = subscriber.subscribe(TOPIC, "0", _ -> {
+        own.join().close();
+        own.join().done().get(30, TimeUnit.SECONDS);
+      });
       var cursor = subscription.done().thenApply(_ -> subscription.cursor());
       own.complete(subscription);
       return cursor.join();

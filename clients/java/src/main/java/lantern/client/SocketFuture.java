@@ -9,13 +9,17 @@ import org.jspecify.annotations.Nullable;
 final class SocketFuture<T> extends CompletableFuture<T> {
   private final Supplier<@Nullable Thread> completer;
 
-  SocketFuture(Supplier<@Nullable Thread> completer) {
+  /** Futures that depend on it are ordinary ones, since other threads may complete those. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  SocketFuture(CompletableFuture<T> source, Supplier<@Nullable Thread> completer) {
     this.completer = completer;
-  }
-
-  @Override
-  public <U> CompletableFuture<U> newIncompleteFuture() {
-    return isDone() ? new CompletableFuture<>() : new SocketFuture<>(completer);
+    source
+        .copy()
+        .whenComplete(
+            (value, failure) -> {
+              if (failure == null) complete(value);
+              else completeExceptionally(failure);
+            });
   }
 
   @Override

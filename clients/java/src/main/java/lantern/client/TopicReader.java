@@ -18,7 +18,7 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
 
   private final String topic;
   private final Consumer<SubscribeException> onError;
-  private final CompletableFuture<Void> started = new SocketFuture<>(() -> feeder);
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final AtomicBoolean ended = new AtomicBoolean();
 
@@ -67,12 +67,14 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
 
   @Override
   public CompletableFuture<Void> started() {
-    return started.copy();
+    return new SocketFuture<>(started, () -> feeder);
   }
 
   @Override
   public CompletableFuture<Void> done() {
-    return done.copy();
+    // A listener that has closed it would otherwise wait for its own return.
+    boolean isOwnClose = Thread.holdsLock(calling) && isClosedByListener;
+    return isOwnClose ? CompletableFuture.allOf() : done.copy();
   }
 
   @Override
