@@ -42,6 +42,7 @@ class SharedFlawTest {
     home.forEach(Machine::kill);
     home.subList(0, 2).forEach(Machine::start);
 
+    assertEquals(0, laneOn(first).drops());
     world.runUntil("two are enough", () -> home.stream().limit(2).allMatch(world::isWell));
     assertEquals(new Cursor(last.epoch(), last.seq() + 1), write(1));
     assertGoesOnInItsEpoch();
