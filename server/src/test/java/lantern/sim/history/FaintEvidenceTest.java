@@ -122,6 +122,25 @@ class FaintEvidenceTest {
 
   @Test
   void itsViewerIsResetBeforeItIsSentAnEventOfTheOtherHistory() {
+    assertAGatewaysViewerIsResetFirst(Runnable::run);
+  }
+
+  @Test
+  @KnownBug("witness-skips-before-its-verdict")
+  void evenIfNoVerdictCanBeHadForTenSeconds() {
+    assertAGatewaysViewerIsResetFirst(
+        comeBack -> {
+          var splits =
+              List.of(
+                  world.cut(home.subList(0, 1), home.subList(1, 3)),
+                  world.cut(home.subList(1, 2), home.subList(2, 3)));
+          comeBack.run();
+          world.runFor(ofSeconds(10));
+          splits.forEach(Runnable::run);
+        });
+  }
+
+  private void assertAGatewaysViewerIsResetFirst(Consumer<Runnable> aroundItsReturn) {
     begin(3);
     var gateway = world.addGateway(topic.home());
     var viewer = world.view(List.of(topic), List.of(gateway));
@@ -132,7 +151,7 @@ class FaintEvidenceTest {
     for (int i = 0; i < 2; i++) store();
     long delivered = world.runFor(ofSeconds(20)).counts.get("events delivered");
 
-    mend.run();
+    aroundItsReturn.accept(mend);
     world.runUntil("it is reset", () -> !viewer.resets.isEmpty());
 
     assertEquals(delivered, world.counts.get("events delivered"));
