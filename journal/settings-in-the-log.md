@@ -29,6 +29,12 @@ The first answer was a set of guards, which were never released. Each order stam
 
 The design had expected each piece of an entry to carry the position of the newest change of list. That was a wrong guess: a replica sends only from its committed log, so one look at that log is enough.
 
+## Mistakes on the way
+
+- A replica whose file still listed a removed region counted the removal as done, and then needed a second order. The `settings` world found that in its third seed.
+- A home that was rebuilt within seconds believed its lost log's settings, and took no order until it restarted. A mutant that went uncaught led to that.
+- A home that looks for lost events may commit nothing, so the runbook's order to shorten `max_hold` could not have ended that wait.
+
 ## What it costs
 
 - A home with no majority takes no order. While it is down, a region that missed a narrowing keeps and serves its old copy.

@@ -17,7 +17,7 @@ import lantern.base.cluster.Residency;
 /**
  * What a replica has in force, and on what grounds. It goes by this until it has heard the logs.
  *
- * @param version that of its home's {@link HomeSettings} when it last obeyed them, or 0
+ * @param version that of its home's {@link HomeSettings} when it last obeyed them in full, or 0
  * @param narrowings how many orders narrowed a list under 0.6.0
  */
 public record ConfigRecord(Config config, Basis basis, long version, int narrowings) {

@@ -147,19 +147,28 @@ final class KnownSettings {
     return new ConfigRecord(
         new ConfigChange(next, file).held(),
         isConfirmed ? Basis.CONFIRMED : record.basis(),
-        isConfirmed ? ours.version() : record.version(),
+        isConfirmed ? obeyedVersion(record, file) : record.version(),
         record.narrowings());
+  }
+
+  /** It stops short of a removal that waits for the file, which may be late or restored. */
+  private long obeyedVersion(ConfigRecord record, Config file) {
+    return record.config().topology().regions().stream()
+        .filter(it -> isRemovalDue(it, of(own), record) && !file.in(it).isEmpty())
+        .mapToLong(it -> of(own).removals().getOrDefault(it, 0L))
+        .min()
+        .orElse(of(own).version());
+  }
+
+  private static boolean isRemovalDue(Region region, HomeSettings ours, ConfigRecord record) {
+    return ours.removals().getOrDefault(region, -1L) >= record.version();
   }
 
   /** A removal is carried out once. A region that the file lists may have been added again. */
   private Config withoutRemoved(ConfigRecord record, Config file) {
     // A replica must start on a file that reuses the region's addresses, even with no majority.
     var ours = new ConfigChange(record.config(), file).isPossible() ? of(own) : lastOfOwn();
-    return record
-        .config()
-        .without(
-            it ->
-                ours.removals().getOrDefault(it, -1L) >= record.version() && file.in(it).isEmpty());
+    return record.config().without(it -> isRemovalDue(it, ours, record) && file.in(it).isEmpty());
   }
 
   /**

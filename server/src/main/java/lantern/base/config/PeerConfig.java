@@ -42,7 +42,6 @@ public record PeerConfig(
         logs.stream()
             .filter(it -> it.home().equals(region))
             .map(LoggedSettings::settings)
-            .filter(it -> it.version() == record.version())
             .findFirst()
             .orElse(HomeSettings.NONE);
     return new SettingsDraft(region, logged, file).grown(config());

@@ -2,6 +2,8 @@ package lantern.base.config;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -29,16 +31,28 @@ record SettingsDraft(Region home, HomeSettings logged, Config file) {
   /**
    * With no order: longer times, more regions, and a first list that bars no present keeper.
    *
-   * @param inForce what a replica that obeys the log makes of the file
+   * @param inForce a change counts only if this has it too, since the file may have been refused
    */
   HomeSettings grown(Config inForce) {
     if (!logged.exist()) return new SettingsDraft(home, logged, inForce).ordered();
     var all = regionsOf(inForce);
+    all.keySet().removeIf(it -> file.in(it).isEmpty());
     all.putAll(logged.regions());
     var lists = file.residency();
     boolean gainsList =
         lists.hasList(home) && logged.keepers().stream().allMatch(it -> lists.allows(it, home));
-    return with(inForce, all, logged.hasList() || gainsList, logged.removals());
+    var times =
+        inForce.with(
+            grown(logged.retention(), inForce.retention(), file.retention()),
+            grown(logged.maxHold(), inForce.maxHold(), file.maxHold()),
+            inForce.lanes(),
+            inForce.replicas(),
+            inForce.residency());
+    return with(times, all, logged.hasList() || gainsList, logged.removals());
+  }
+
+  private static Duration grown(Duration logged, Duration inForce, Duration file) {
+    return Collections.max(List.of(logged, Collections.min(List.of(inForce, file))));
   }
 
   private HomeSettings with(

@@ -53,6 +53,20 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void norDoesItKeepARemovedRegionOnceItHasTheFile() {
+    start(first);
+    var old = voters.getLast();
+    var record = files.record(old);
+    abroad.kill();
+    var without = files.listing(world.machines.subList(0, 4), ofMinutes(10));
+    give(without);
+    files.applyUntilDone(without);
+    files.start(old.kill(), first, record);
+    give(without);
+    assertTrue(files.isApplied(without));
+  }
+
+  @Test
   void aLongerTimeThatMostFilesHadTakesAnOrderToUndo() {
     start(first);
     give(files.listing(world.machines, ofHours(1)));
