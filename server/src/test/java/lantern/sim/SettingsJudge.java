@@ -122,7 +122,8 @@ final class SettingsJudge implements Watcher {
         file.maxHold(),
         regions,
         file.residency().hasList(home),
-        Map.of());
+        Map.of(),
+        0);
   }
 
   void started(Machine machine, ConfigRecord from, ConfigRecord to) {

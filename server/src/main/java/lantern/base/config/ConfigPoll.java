@@ -95,16 +95,18 @@ final class ConfigPoll {
   }
 
   private List<ReplicaId> dueIn(Region region, List<ReplicaId> ids, long digest) {
-    boolean areEnoughTold =
-        !toTellAll.equals(Optional.of(region))
-            && ids.stream().filter(id -> wasTold(id, digest)).count() >= few;
+    boolean isOwn = toTellAll.equals(Optional.of(region));
+    boolean areEnoughTold = !isOwn && ids.stream().filter(id -> wasTold(id, digest)).count() >= few;
     var inTurn = new ArrayList<>(ids);
     Collections.rotate(inTurn, turn);
     var sample = isSampleDue ? ids.get(Math.floorMod(samples, ids.size())) : null;
     return inTurn.stream()
         .filter(
             id ->
-                id.equals(sample) || hasNews(id, digest) || !(areEnoughTold || wasTold(id, digest)))
+                id.equals(sample)
+                    || hasNews(id, digest)
+                    || (isOwn && hasChanged(id))
+                    || !(areEnoughTold || wasTold(id, digest)))
         .limit(few)
         .toList();
   }
@@ -114,8 +116,12 @@ final class ConfigPoll {
   }
 
   private boolean hasNews(ReplicaId peer, long digest) {
-    long theirs = greetings.getOrDefault(peer, digest);
-    return theirs != digest
+    return greetings.getOrDefault(peer, digest) != digest && hasChanged(peer);
+  }
+
+  /** A neighbour that has come to agree is news too, since it counts towards a majority. */
+  private boolean hasChanged(ReplicaId peer) {
+    return greetings.get(peer) instanceof Long theirs
         && !(answered.get(peer) instanceof Digests last && last.theirs == theirs);
   }
 }

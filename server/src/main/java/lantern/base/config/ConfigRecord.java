@@ -108,7 +108,7 @@ public record ConfigRecord(Config config, Basis basis, long version, int narrowi
                   theirs.allows(region, home)
                       || (region.equals(own) && config.topology().keeps(own, home)));
     }
-    return new ConfigRecord(next, Basis.KNOWN, oldest.version, oldest.narrowings);
+    return new ConfigRecord(next, Basis.KNOWN, 0, oldest.narrowings);
   }
 
   /** Release 0.6.0 counts its orders to narrow, so that a replica can tell that it missed one. */

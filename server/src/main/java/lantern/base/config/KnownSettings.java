@@ -1,5 +1,6 @@
 package lantern.base.config;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
@@ -32,6 +34,7 @@ final class KnownSettings {
   private final Map<Region, HomeSettings> hearsay = new HashMap<>();
 
   private final Set<Region> doubted = new HashSet<>();
+  private final Map<Region, Long> highestVersions = new HashMap<>();
   private List<LoggedSettings> logs = List.of();
   private long reviews;
 
@@ -47,6 +50,7 @@ final class KnownSettings {
     believed.keySet().retainAll(homes);
     hearsay.keySet().retainAll(homes);
     doubted.retainAll(homes);
+    highestVersions.keySet().retainAll(homes);
   }
 
   void hear(List<PeerConfig> answers) {
@@ -68,6 +72,7 @@ final class KnownSettings {
         hearsay.put(own, lost.settings);
       return;
     }
+    highestVersions.merge(home, theirs.version(), Math::max);
     boolean isNews = !theirs.equals(of(home));
     if (isSound) {
       if (isNews) believed.put(home, new Believed(theirs, reviews));
@@ -132,13 +137,18 @@ final class KnownSettings {
     // agrees.
     var ours = record.isKnown() ? of(own) : lastOfOwn();
     var before = new ConfigChange(withoutRemoved(record, file), file).held();
-    var lists = lists(before, file, home -> home.equals(own) ? ours : of(home));
+    boolean yields = yieldsTo(ours, record);
+    var lists = lists(before, file, record, ours);
     boolean setsTimes = of(own).exist() || (ours.exist() && record.basis() != Basis.LOST);
+    BinaryOperator<Duration> time =
+        (logged, had) -> (setsTimes && yields) || logged.compareTo(had) > 0 ? logged : had;
     var next =
-        setsTimes
-            ? before.with(
-                ours.retention(), ours.maxHold(), before.lanes(), before.replicas(), lists)
-            : before.with(lists);
+        before.with(
+            time.apply(ours.retention(), before.retention()),
+            time.apply(ours.maxHold(), before.maxHold()),
+            before.lanes(),
+            before.replicas(),
+            lists);
     boolean hasHeardAll =
         new SettingsDraft(own, ours, next).unlisted().isEmpty()
             && (record.basis() != Basis.LOST
@@ -151,13 +161,24 @@ final class KnownSettings {
         record.narrowings());
   }
 
-  /** It stops short of a removal that waits for the file, which may be late or restored. */
+  /** What is in force and has yet to reach the log gives way to it only on an order. */
+  private static boolean yieldsTo(HomeSettings ours, ConfigRecord record) {
+    return !record.isKnown() || record.version() <= ours.orderedOver();
+  }
+
+  /** It stops short of an order that waits for the file, which may be late or restored. */
   private long obeyedVersion(ConfigRecord record, Config file) {
+    var ours = of(own);
+    boolean waits =
+        yieldsTo(ours, record)
+            && (file.retention().compareTo(ours.retention()) > 0
+                || file.maxHold().compareTo(ours.maxHold()) > 0
+                || (file.residency().hasList(own) && !ours.hasList()));
     return record.config().topology().regions().stream()
         .filter(it -> isRemovalDue(it, of(own), record) && !file.in(it).isEmpty())
         .mapToLong(it -> of(own).removals().getOrDefault(it, 0L))
         .min()
-        .orElse(of(own).version());
+        .orElse(waits && ours.orderedOver() > 0 ? ours.orderedOver() : ours.version());
   }
 
   private static boolean isRemovalDue(Region region, HomeSettings ours, ConfigRecord record) {
@@ -172,21 +193,46 @@ final class KnownSettings {
   }
 
   /**
-   * A log is enough to bar a region. Outside the home, admitting one takes the file too, since the
-   * home may have been restored from before a narrowing.
+   * Outside the home, admitting a region takes the file too, and so does barring one by a log that
+   * has had no order or has gone back. The home may have been restored.
    */
-  private Residency lists(Config before, Config file, Function<Region, HomeSettings> logged) {
+  private Residency lists(Config before, Config file, ConfigRecord record, HomeSettings ours) {
     var had = before.residency();
+    Function<Region, HomeSettings> logged = home -> home.equals(own) ? ours : of(home);
+    boolean yields = yieldsTo(ours, record);
+    // A list that only spells out what the log bars is none of the record's own.
+    boolean hasUnloggedList =
+        !yields
+            && had.hasList(own)
+            && ours.regions().keySet().stream()
+                .allMatch(
+                    it -> ours.allows(it) || record.config().residency().writeOnly().contains(it));
     return Residency.of(
         before.topology().regions(),
         (region, home) -> {
           var settings = logged.apply(home);
-          if (!settings.exist()) return had.allows(region, home);
-          boolean needsNoFile = home.equals(own) && of(own).regions().containsKey(region);
-          return settings.allows(region)
-              && (needsNoFile || had.allows(region, home) || file.residency().allows(region, home));
+          boolean wasAllowed = had.allows(region, home);
+          boolean isWanted = file.residency().allows(region, home);
+          if (!settings.exist()) return wasAllowed;
+          if (home.equals(own) && of(own).regions().containsKey(region))
+            return settings.allows(region);
+          if (home.equals(own) && !yields) return settings.allows(region) && wasAllowed;
+          if (settings.allows(region)) return wasAllowed || isWanted;
+          return wasAllowed
+              && isWanted
+              && record.isKnown()
+              && !home.equals(own)
+              && !isOrdered(home);
         },
-        home -> logged.apply(home).exist() ? logged.apply(home).hasList() : had.hasList(home),
+        home ->
+            logged.apply(home).exist()
+                ? logged.apply(home).hasList() || (home.equals(own) && hasUnloggedList)
+                : had.hasList(home),
         region -> Stream.of(had, file.residency()).anyMatch(it -> it.writeOnly().contains(region)));
+  }
+
+  private boolean isOrdered(Region home) {
+    return of(home).orderedOver() > 0
+        && of(home).version() >= highestVersions.getOrDefault(home, 0L);
   }
 }

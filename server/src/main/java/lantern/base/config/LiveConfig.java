@@ -330,7 +330,10 @@ public final class LiveConfig implements Supplier<Config> {
       // No entry can remove these. Below level 3, a dead region would hold that level back for
       // good.
       Predicate<Region> isUnlogged = it -> file.in(it).isEmpty() && !log.regions().containsKey(it);
-      decided = known.obeyedBy(decided.with(decided.config().without(isUnlogged)), file);
+      var ordered =
+          new ConfigRecord(
+              decided.config().without(isUnlogged), decided.basis(), 0, decided.narrowings());
+      decided = known.obeyedBy(ordered, file);
     }
     var voters = get().topology().replicas(region).stream().filter(subject.voters()::contains);
     var next =

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.settings.HomeSettings;
@@ -25,7 +26,11 @@ record SettingsDraft(Region home, HomeSettings logged, Config file) {
   HomeSettings ordered() {
     var gone = new HashMap<>(logged.removals());
     unlisted().forEach(it -> gone.put(it, logged.version()));
-    return with(file, regionsOf(file), file.residency().hasList(home), gone);
+    LongFunction<HomeSettings> over =
+        it -> with(file, regionsOf(file), file.residency().hasList(home), gone, it);
+    return over.apply(logged.orderedOver()).equals(logged)
+        ? logged
+        : over.apply(Math.max(1, logged.version()));
   }
 
   /**
@@ -34,7 +39,8 @@ record SettingsDraft(Region home, HomeSettings logged, Config file) {
    * @param inForce a change counts only if this has it too, since the file may have been refused
    */
   HomeSettings grown(Config inForce) {
-    if (!logged.exist()) return new SettingsDraft(home, logged, inForce).ordered();
+    if (!logged.exist())
+      return with(inForce, regionsOf(inForce), inForce.residency().hasList(home), Map.of(), 0);
     var all = regionsOf(inForce);
     all.keySet().removeIf(it -> file.in(it).isEmpty());
     all.putAll(logged.regions());
@@ -48,7 +54,7 @@ record SettingsDraft(Region home, HomeSettings logged, Config file) {
             inForce.lanes(),
             inForce.replicas(),
             inForce.residency());
-    return with(times, all, logged.hasList() || gainsList, logged.removals());
+    return with(times, all, logged.hasList() || gainsList, logged.removals(), logged.orderedOver());
   }
 
   private static Duration grown(Duration logged, Duration inForce, Duration file) {
@@ -56,7 +62,11 @@ record SettingsDraft(Region home, HomeSettings logged, Config file) {
   }
 
   private HomeSettings with(
-      Config times, Map<Region, Boolean> regions, boolean hasList, Map<Region, Long> removals) {
+      Config times,
+      Map<Region, Boolean> regions,
+      boolean hasList,
+      Map<Region, Long> removals,
+      long orderedOver) {
     var newest =
         removals.entrySet().stream()
             .filter(it -> !regions.containsKey(it.getKey()))
@@ -73,7 +83,8 @@ record SettingsDraft(Region home, HomeSettings logged, Config file) {
         times.maxHold(),
         Map.copyOf(regions),
         hasList,
-        newest);
+        newest,
+        orderedOver);
   }
 
   private Map<Region, Boolean> regionsOf(Config config) {

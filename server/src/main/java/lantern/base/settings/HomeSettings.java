@@ -20,6 +20,7 @@ import lantern.base.peer.WireWriter;
  * @param regions those that the home knows of, and whether each may get its events
  * @param hasList whether every other region is barred too
  * @param removals the regions that orders have removed, each with the version that last had it
+ * @param orderedOver the version that the latest order replaced, or 0 if there has been no order
  */
 public record HomeSettings(
     long version,
@@ -28,11 +29,12 @@ public record HomeSettings(
     Duration maxHold,
     Map<Region, Boolean> regions,
     boolean hasList,
-    Map<Region, Long> removals) {
+    Map<Region, Long> removals,
+    long orderedOver) {
 
   /** Those of a log that has none yet. They restrict nothing. */
   public static final HomeSettings NONE =
-      new HomeSettings(0, 0, Duration.ZERO, Duration.ZERO, Map.of(), false, Map.of());
+      new HomeSettings(0, 0, Duration.ZERO, Duration.ZERO, Map.of(), false, Map.of(), 0);
 
   public boolean exist() {
     return version > 0;
@@ -51,7 +53,8 @@ public record HomeSettings(
   }
 
   public HomeSettings numbered(long next) {
-    return new HomeSettings(next, lanes, retention, maxHold, regions, hasList, removals);
+    return new HomeSettings(
+        next, lanes, retention, maxHold, regions, hasList, removals, orderedOver);
   }
 
   public static HomeSettings read(WireReader in) {
@@ -64,7 +67,8 @@ public record HomeSettings(
                 Duration.ofMillis(in.count()),
                 read(in, in::flag),
                 in.flag(),
-                read(in, in::count)));
+                read(in, in::count),
+                in.count()));
   }
 
   private static <T> Map<Region, T> read(WireReader in, Supplier<T> value) {
@@ -78,6 +82,7 @@ public record HomeSettings(
           out.number(version).number(lanes).number(retention.toMillis()).number(maxHold.toMillis());
           write(out, regions, out::flag);
           write(out.flag(hasList), removals, out::number);
+          out.number(orderedOver);
         });
   }
 

@@ -25,13 +25,23 @@ class ConfigPollTest implements LiveConfig.Subject {
         eu: [{id: e2, client: "h:1", peer: "h:2", admin: "h:3"}]
       """;
 
+  private final Config config =
+      ConfigReader.read(Setting.parse(Path.of("file"), FILE.getBytes(UTF_8)));
+  private final ConfigPoll poll = new ConfigPoll(Optional.of(new Region("eu")), 5, 0);
   private int questions;
 
   @Test
   void aNeighbourIsGreetedOnceAfterEachChange() {
-    var config = ConfigReader.read(Setting.parse(Path.of("file"), FILE.getBytes(UTF_8)));
-    var poll = new ConfigPoll(Optional.of(new Region("eu")), 5, 0);
     for (long digest : new long[] {1, 1, 2, 2}) poll.round(config, config.replicas(), digest, this);
+    assertEquals(2, questions);
+  }
+
+  @Test
+  void itIsAskedAgainOnceItHasComeToAgree() {
+    for (long theirs : new long[] {1, 1, 2, 2}) {
+      poll.greeted(new ReplicaId("e2"), OptionalLong.of(theirs));
+      poll.round(config, config.replicas(), 2, this);
+    }
     assertEquals(2, questions);
   }
 

@@ -48,7 +48,8 @@ class InForceQuestionsTest {
             theirs.maxHold(),
             Map.of(west, true),
             true,
-            Map.of(new Region("north"), 3L));
+            Map.of(new Region("north"), 3L),
+            3);
     var told =
         new PeerConfig(
             B,

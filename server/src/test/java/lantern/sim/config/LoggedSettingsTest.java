@@ -10,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
@@ -75,6 +77,64 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void itReachesTheLogThoughTheLeaderHadItFirst() {
+    start(first);
+    var longer = files.listing(world.machines, ofHours(1));
+    files.give(leaderOfFirstLane(), () -> longer);
+    world.runFor(ofSeconds(10));
+    give(longer);
+    assertEquals(ofHours(1), files.logged(home).retention());
+  }
+
+  @Test
+  void whatOneReplicaHasInForceAndNoLogHasTakesAnOrderToo() {
+    start(first);
+    var everywhere =
+        new Residency(Map.of(home, Set.of(abroad.region, world.machines.get(3).region)), Set.of());
+    var safer = files.listing(world.machines, ofHours(1)).with(everywhere);
+    files.give(voters.getLast(), () -> safer);
+    world.runFor(ofSeconds(8));
+    give(first);
+    assertEquals(safer, files.inForce(voters.getLast()).config());
+    files.applyUntilDone(first);
+  }
+
+  @Test
+  void aHomeThatGoesBackToBeforeAWideningHasNoCopyDeleted() {
+    startWithAnEmptyList();
+    var restore = backUp(voters, first);
+    give(first);
+    files.applyUntilDone(first);
+    restore.run();
+    assertTrue(abroad.process.keeps(home));
+  }
+
+  @Test
+  @KnownBug("restored-home-reopens-a-list")
+  void aRegionThatIsRestoredWithItsHomeStaysBarredWhileAnotherRecallsTheOrder() {
+    start(first);
+    var narrow = first.with(nowhere);
+    var restore = backUp(Stream.concat(voters.stream(), Stream.of(abroad)).toList(), narrow);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    restore.run();
+    assertEquals(narrow, files.inForce(abroad).config());
+  }
+
+  @Test
+  @KnownBug("rebuilt-home-applies-a-pending-widening")
+  void aRebuiltHomeWidensNothingThoughNobodyRecallsItsLog() {
+    startWithAnEmptyList();
+    give(first);
+    world.judge.historyIsLost = true;
+    world.machines.forEach(Machine::kill);
+    world.machines.subList(3, 5).forEach(it -> files.start(it, first));
+    voters.forEach(it -> files.startWithNoRecord(it.wipe(), first));
+    world.runFor(ofSeconds(20));
+    assertEquals(nowhere, files.inForce(abroad).config().residency());
+  }
+
+  @Test
   void aHomeWithNoMajorityTakesNoOrderThenOrLater() {
     start(first);
     var narrow = first.with(nowhere);
@@ -102,16 +162,11 @@ class LoggedSettingsTest {
   @Test
   void aHomeThatIsRestoredFromBeforeANarrowingFeedsNoRegionThatHadIt() {
     start(first);
-    var disks = voters.stream().map(Machine::snapshot).toList();
-    var records = voters.stream().map(files::record).toList();
     var narrow = first.with(nowhere);
+    var restore = backUp(voters, narrow);
     give(narrow);
     files.applyUntilDone(narrow);
-    world.judge.historyIsLost = true;
-    voters.forEach(Machine::kill);
-    for (int i = 0; i < 3; i++)
-      files.start(voters.get(i).restore(disks.get(i)), narrow, records.get(i));
-    world.runFor(ofSeconds(30));
+    restore.run();
     assertEquals(narrow, files.inForce(abroad).config());
     assertFalse(files.isApplied(narrow));
     files.applyUntilDone(narrow);
@@ -174,6 +229,25 @@ class LoggedSettingsTest {
     files.applyUntilDone(without);
     finishTheUpgrade();
     assertEquals(Set.copyOf(without.topology().regions()), files.logged(home).regions().keySet());
+  }
+
+  /** The result restores them all, and starts them on that file. */
+  private Runnable backUp(List<Machine> machines, Config file) {
+    var disks = machines.stream().map(Machine::snapshot).toList();
+    var records = machines.stream().map(files::record).toList();
+    return () -> {
+      world.judge.historyIsLost = true;
+      machines.forEach(Machine::kill);
+      for (int i = 0; i < machines.size(); i++)
+        files.start(machines.get(i).restore(disks.get(i)), file, records.get(i));
+      world.runFor(ofSeconds(30));
+    };
+  }
+
+  private void startWithAnEmptyList() {
+    world.machines.forEach(it -> files.start(it, first.with(nowhere)));
+    world.runUntil("the home has settings", () -> files.logged(home).exist());
+    world.runFor(ofSeconds(8));
   }
 
   private void startBelowTheLevel() {
