@@ -20,7 +20,7 @@ public record TokenId(
   /** No revocation can name it. */
   public static final TokenId NONE = new TokenId(null, null, 0);
 
-  /** How far a token's date may be ahead of our clock, and a revocation's could be in 0.6.0. */
+  /** How far an issuer's clock may be ahead of ours, for its tokens and for its revocations. */
   public static final long MAX_AHEAD_SECONDS = 5;
 
   /** A key, and its place in the port's table of the keys in use. */

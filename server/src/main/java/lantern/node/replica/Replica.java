@@ -90,6 +90,7 @@ public final class Replica {
   private final Publishing publishing;
   private final RevocationCopier revocations;
   private final CopyAges copyAges;
+  private final Epoch epochAtStart;
   private final LevelQuestion levelQuestion;
   private final Relay relay;
   private final Column column;
@@ -175,6 +176,7 @@ public final class Replica {
         new RevocationCopier(
             topology, homeLanes, consensus, levels, publishing, wallMillis, nowNanos);
     copyAges = new CopyAges(region, lanes, nowNanos);
+    epochAtStart = homeLanes.getFirst().committed().epoch();
     levelQuestion = new LevelQuestion(region);
     var reserve = new PullWindow.Reserve(budgets.reserveBytes(), budgets.windowBytes());
     topology.follow(() -> reserve.setLaneBytes(listed.shareOf(budgets.windowBytes())));
@@ -228,8 +230,9 @@ public final class Replica {
   public void publish(
       List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer, long nowNanos) {
     if (levelQuestion.isIn(drafts)) {
+      boolean hasNewEpoch = !epoch().equals(epochAtStart);
       answer.accept(
-          upgrade.mayBeBehind(nowNanos)
+          upgrade.mayBeBehind(hasNewEpoch, nowNanos)
               ? List.of(Outcome.Refused.OVERLOADED)
               : LevelQuestion.answer(levels.inForce()));
       return;

@@ -162,12 +162,17 @@ final class Upgrade implements Endpoint {
     isStopping = true;
   }
 
-  /** A home that is added or rebuilt starts at the first level, whatever is in force elsewhere. */
-  boolean mayBeBehind(long nowNanos) {
+  /**
+   * A home that is added, rebuilt or restored starts at an early level, whatever is in force
+   * elsewhere.
+   */
+  boolean mayBeBehind(boolean hasNewEpoch, long nowNanos) {
     if (levels.allows(newest)) return false;
     if (levels.inForce().isBelow(ofAny(Notice::inForce))) return true;
     if (levels.older().isPresent() || regions.stream().allMatch(this::isOwnOrHeard)) return false;
-    return levels.inForce() == FeatureLevel.BASE || nowNanos - startedAtNanos <= FRESH_NANOS;
+    return hasNewEpoch
+        || levels.inForce() == FeatureLevel.BASE
+        || nowNanos - startedAtNanos <= FRESH_NANOS;
   }
 
   private boolean isOwnOrHeard(List<ReplicaId> region) {

@@ -149,7 +149,10 @@ public final class RevocationCopier {
           !copy.getKey().equals(home) && copy.getValue().silentNanos() > ABSENT_NANOS;
       if (copy.getValue().end().isEmpty() && !(isAbsent && hasAWholeOne)) return Optional.empty();
     }
-    return ends.stream().map(this::coverageOf).reduce(TokenCoverage::plus);
+    // Another register's earlier start makes up for no notice that could not be copied.
+    var partial = ends.stream().filter(page -> page.unlisted() > 0).toList();
+    return (partial.isEmpty() ? ends : partial)
+        .stream().map(this::coverageOf).reduce(TokenCoverage::plus);
   }
 
   private TokenCoverage coverageOf(RegisterPage end) {

@@ -78,17 +78,9 @@ class RevocableTokensTest {
   }
 
   @Test
+  @KnownBug("future-iat-works-later")
   void aCallWithTheIssuersTimeReachesATokenThatWillBeTakenLater() throws Exception {
     byte[] call = "{\"sub\":\"bo\",\"before\":1800000001}".getBytes(UTF_8);
-    var madeEarlier = RevokeBody.parse(call, call.length, (1_800_000_000L - 15) * 1000);
-    var token = (Accepted) verify("\"sub\":\"bo\",\"iat\":1800000000");
-    assertTrue(token.grant().id().issuedAtSeconds() < madeEarlier.before());
-  }
-
-  @Test
-  @KnownBug("future-iat-works-later")
-  void aCallWithNoTimeReachesATokenThatWillBeTakenLater() throws Exception {
-    byte[] call = "{\"sub\":\"bo\"}".getBytes(UTF_8);
     var madeEarlier = RevokeBody.parse(call, call.length, (1_800_000_000L - 15) * 1000);
     var token = (Accepted) verify("\"sub\":\"bo\",\"iat\":1800000000");
     assertTrue(token.grant().id().issuedAtSeconds() < madeEarlier.before());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import lantern.KnownBug;
 import lantern.base.cluster.Residency;
 import lantern.base.identity.TokenId;
 import lantern.base.revoked.Register;
@@ -100,6 +101,21 @@ class CopiedRevocationsTest {
     world.runFor(ofSeconds(60));
     heal.run();
     requireSorted(anas, good);
+  }
+
+  @Test
+  @KnownBug("restored-homes-vouch-for-each-other")
+  void norDoHomesWhoseRollbacksAreNoticedInTurn() {
+    var snapshots = world.machines.stream().map(Machine::snapshot).toList();
+    revoker.insist(first, OF_ANA, world.topology.regions());
+    world.topology.regions().forEach(world.judge::excuseLoss);
+    world.machines.forEach(it -> it.cutPower().restoreBlocks(snapshots.get(it.number)));
+    world.machines.forEach(Machine::start);
+    for (var machine : world.machines) {
+      world.runFor(ofSeconds(20));
+      restore(machine, machine.kill().snapshot());
+    }
+    requireSorted(hold(ANAS.subList(0, 1)), List.of());
   }
 
   @Test

@@ -274,6 +274,11 @@ class RevokingTest {
     requireNoTokenPastItsLag(Machine::cutPower);
   }
 
+  @Test
+  void norDoesOneThatHasLostItsCopiesAges() {
+    requireNoTokenPastItsLag(it -> it.restoreBlocks(it.kill().snapshot()));
+  }
+
   private void requireNoTokenPastItsLag(Consumer<Machine> stop) {
     var home = world.runFor(ofSeconds(2)).in(0).getFirst();
     var far = world.in(1);

@@ -6,10 +6,13 @@ import static lantern.sim.Offboarding.token;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
+import lantern.base.cluster.Residency;
 import lantern.base.identity.TokenId;
 import lantern.base.revoked.Revocation;
 import lantern.sim.Machine;
@@ -89,6 +92,37 @@ class UpgradedRevocationsTest {
     upgrade();
     rebuild();
     requireOutWithoutTheOlderHome(UNDATED);
+  }
+
+  @Test
+  void aHomeThatIsRestoredFromBeforeTheUpgradeWaitsToHearTheLevel() {
+    var backup = rebuilt.snapshot();
+    upgrade();
+    revoker.insist(older, Revocation.ofToken("9f"), world.topology.regions());
+    world.isolate(List.of(rebuilt));
+    world.judge.excuseLoss(rebuilt.region);
+    var holder = revoker.hold(token(null, "9f", 0), List.of(rebuilt.restore(backup).start()));
+    world.runFor(ofSeconds(60));
+    assertEquals(0, holder.uses);
+  }
+
+  @Test
+  void aHomeThatStoredNoneMakesUpForNoneThatAnotherStored() {
+    try (var other = new World(Settings.of(1, 1), 1)) {
+      var all = new Revoker(other);
+      var first = other.machines.getFirst();
+      var apart = other.machines.getLast();
+      other.restrict(new Residency(Map.of(), Set.of(apart.region))).orders.keepGiving();
+      other.machines.forEach(it -> it.release = older.release);
+      other.settle().runFor(ofSeconds(30));
+      all.insist(first, OF_ANA, List.of(first.region));
+      for (var machine : other.machines)
+        machine.kill().release = new Levels.Release(FeatureLevel.NEWEST, ofSeconds(1));
+      other.settle().runFor(ofSeconds(30)).judge.excuseLoss(apart.region);
+      var holder = all.hold(DATED, List.of(apart.wipe().start()));
+      other.runUntil("it is judged", () -> holder.isOut() || holder.uses > 0);
+      assertEquals(0, holder.uses);
+    }
   }
 
   private void upgrade() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HashSet;
 import lantern.base.access.Access;
 import lantern.base.access.Grant;
+import lantern.base.identity.TokenId;
 import lantern.base.revoked.Revocation;
 import lantern.edge.delivery.ErrorCode;
 
@@ -12,9 +13,6 @@ import lantern.edge.delivery.ErrorCode;
 public final class RevokeBody {
   private static final String SHAPE =
       "send {\"sub\":USER}, with an optional before, or {\"jti\":ID}";
-
-  /** A token from an issuer whose clock is ahead is refused now, but would be taken later. */
-  private static final long MAX_AHEAD_SECONDS = 24 * 60 * 60;
 
   private RevokeBody() {}
 
@@ -46,9 +44,9 @@ public final class RevokeBody {
     if (jti != null && sub == null && before == null) return Revocation.ofToken(jti);
     if (jti != null || sub == null) throw Refusal.badRequest(SHAPE);
     long nowSeconds = Math.ceilDiv(nowMillis + 1, 1000);
-    if (before != null && before > nowSeconds + MAX_AHEAD_SECONDS) {
+    if (before != null && before > nowSeconds + TokenId.MAX_AHEAD_SECONDS) {
       throw Refusal.badRequest(
-          "before is over a day ahead; give seconds since 1970, not milliseconds, or leave it out");
+          "before is over 5 s ahead; give seconds since 1970, not milliseconds, or leave it out");
     }
     return Revocation.ofUser(sub, before == null ? nowSeconds : before);
   }
