@@ -176,6 +176,7 @@ public final class ConfigFiles {
     workers.isOpen = false;
     try {
       process.disk.add(process.machine.id, record.config().topology());
+      process.indexes.adopt(record.config().topology(), record.indexRetention());
     } finally {
       workers.isOpen = true;
     }

@@ -135,6 +135,11 @@ final class SettingsJudge implements Watcher {
   /** A record that becomes known is held against the last one that its machine knew. */
   void changed(Machine machine, ConfigRecord from, ConfigRecord to) {
     if (from.isKnown()) {
+      var retention = to.config().retention();
+      Judge.require(
+          retention.compareTo(from.config().retention()) >= 0
+              || orders.stream().anyMatch(it -> it.retention().compareTo(retention) <= 0),
+          "no retention that is in force falls before an order");
       judge(machine, from.config(), to.config(), startedAtNanos.get(machine) - STALE_NANOS);
     } else if (!to.isKnown()) {
       judge(machine, from.config(), to.config(), 0);
