@@ -51,13 +51,15 @@ class DisputedLanesTest {
   @Test
   void witnessesTellARegionBeforeAnyLogHasSettings() {
     files.stayBelowTheLevel();
-    soDoesOneThatCannotReachIt();
+    world.cut(world.in(1), List.of(added));
+    assertOnlyTheseWithhold(world.in(1));
   }
 
   @Test
   void andAGateway() {
     files.stayBelowTheLevel();
-    soDoesAGatewayWhoseReplicasAllShareItsMistake();
+    assertOnlyTheseWithhold(
+        world.hosts().stream().filter(it -> it.region.equals(gateway.region)).toList());
   }
 
   private void assertOnlyTheseWithhold(List<? extends Host> early) {

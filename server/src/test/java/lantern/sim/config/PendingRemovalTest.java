@@ -32,6 +32,10 @@ class PendingRemovalTest {
 
   @Test
   void eventsAreHeldForTheRegionUntilTheOrder() {
+    assertHeldUntilTheOrder();
+  }
+
+  private void assertHeldUntilTheOrder() {
     // The judge knows of no orders, and under the usual `max_hold` it lets no hold end.
     publishDuringACut(ofMinutes(10));
     world.runFor(ofSeconds(20));
@@ -45,7 +49,7 @@ class PendingRemovalTest {
   @Test
   void soAreTheyWhileNoLogHasTheSettings() {
     isBelowTheLevel = true;
-    eventsAreHeldForTheRegionUntilTheOrder();
+    assertHeldUntilTheOrder();
   }
 
   @Test
