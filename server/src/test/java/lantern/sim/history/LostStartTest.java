@@ -70,7 +70,7 @@ class LostStartTest {
   void anOrderToShortenTheHoldEndsThatWait() {
     begin(600, 1);
     var files = new ConfigFiles(world);
-    var shorter = files.listing(world.machines, ofSeconds(600));
+    var shorter = files.listing(world.machines, Duration.ofMinutes(10));
     world.machines.forEach(
         it -> files.start(it.kill(), files.holding(shorter, Duration.ofHours(1))));
     world.settle();
