@@ -12,7 +12,8 @@ const TOPIC = 'lisbon/acme/plan';
 
 async function ask(url: string, authorization?: string, body?: object): Promise<number> {
   const reply = await fetch(url, {
-    headers: authorization ? { authorization } : {},
+    // A stream's connection closes as it ends, just when the next request would be reusing it.
+    headers: { connection: 'close', ...(authorization && { authorization }) },
     ...(body && { method: 'POST', body: JSON.stringify(body) }),
   });
   await reply.body?.cancel();
