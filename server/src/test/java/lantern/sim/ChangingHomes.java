@@ -82,9 +82,9 @@ final class ChangingHomes {
     world.addGateway(third);
   }
 
-  /** As the guide says, the newest home has first copied the revocations. */
+  /** As the guide says, the oldest home goes only once the newest has copied its revocations. */
   private void remove(Region home) {
-    world.runFor(Duration.ofSeconds(45));
+    if (home.equals(homes.getFirst())) world.runFor(Duration.ofSeconds(45));
     var left = homes.stream().filter(it -> !it.equals(home)).toList();
     world.hosts().stream().filter(it -> it.region.equals(home)).forEach(ChangingHomes::stop);
     restart(
