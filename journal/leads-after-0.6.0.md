@@ -21,3 +21,11 @@ Models that tested 0.6.0 and its first fixes suspected these, and did not show t
 
 - `ConfigFiles` lets a list widen to the home's first file before any order, and does not check the replica's own file.
 - `CloseNotifyTest`'s short record seems not to be short.
+
+## Beside the redesigns for level 3
+
+- `Lane.doWithout` drops a voter's lane with an unapplied hole once any replica has trimmed that hole. It looks like [the flawed copies' mistake](bugs/flawed-copies-dropped-together.md). This is from reading.
+- With one unusable lane in a restore, the others recover at once, and other regions drop their newer copies of them. It was seen once.
+- A process that lags across the rise of the level may count skipped notices of 0.6.0 as taken. This is from reading.
+- A replica's refill may loop again if its sender's hold stays at its limit, or its disk is over half full. No run reached that.
+- In a move of eight replicas to eight, every old replica refused the new config file until it was restarted. The run was not finished.

@@ -26,6 +26,12 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
 | A slow uplink fails a batch | With `tc` at 64 kbit/s, none of 4 events of 60 kB was acknowledged, in each library. Timed-out requests go on filling the link | None has been written yet. It needs a shaped link |
 | Pages say `lagging` while PostgreSQL is out of connections | [The fix for the relay's stall](bugs/full-database-starves-the-relay.md) | None has been written yet |
+| A cut-off replica gives up a start that its neighbours offered | 2 runs of 2 on real processes, and 0.6.0 passes. `CopySearch.seekStart` counts "I have it" towards giving up, once the offer has lapsed | None has been written yet |
+| Another region drops a short log | 2 runs of 2. `Lane.dropIfFlawedAndForeign` asks nobody first | The same |
+| A backup of 0.6.0 skips the copying of revocations | 3 runs of 3. `Upgrade.mayBeBehind` believes the backup's level after 3 s | The same |
+| Two restored homes wait for a third | 3 runs of 3. The wait may be right, but its message names the wrong home | The same |
+| `lantern revoke` repeats with a later time | 2 runs of 2. It drops the `before` of a 424 | The same |
+| A Java listener hangs in `allOf(started())` | [The fix for the direct wait](bugs/java-listener-waits-for-its-own-thread.md) | The same |
 | Refusals for a missed window are not counted | One run, on one replica | None has been written yet |
 | A simulated run of config changes does not end | `scripts/simulate 7310003 1 configs` waits for the lock in `FloorFile.storeLanes`. A simulated worker has probably stopped in an fsync while it holds that, which would be a fault of the simulator alone | A test of it would hang |
 

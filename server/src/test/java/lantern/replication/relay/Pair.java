@@ -158,7 +158,12 @@ public final class Pair {
             (_, method, _) ->
                 switch (method.getName()) {
                   case "appliedThrough" -> appliedThrough;
-                  case "isWhole", "isReplayingExpired" -> false;
+                  case "isWhole",
+                      "isReplayingExpired",
+                      "lacksItsStart",
+                      "hasGivenUpItsStart",
+                      "mayStartOver" ->
+                      false;
                   case "wholeAtPosition", "expiredThrough" -> 0L;
                   default -> null;
                 });

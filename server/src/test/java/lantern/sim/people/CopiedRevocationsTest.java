@@ -108,7 +108,7 @@ class CopiedRevocationsTest {
   void norDoHomesWhoseRollbacksAreNoticedInTurn() {
     var snapshots = world.machines.stream().map(Machine::snapshot).toList();
     revoker.insist(first, OF_ANA, world.topology.regions());
-    world.topology.regions().forEach(world.judge::excuseLoss);
+    world.judge.historyIsLost = true;
     world.machines.forEach(it -> it.cutPower().restoreBlocks(snapshots.get(it.number)));
     world.machines.forEach(Machine::start);
     for (var machine : world.machines) {

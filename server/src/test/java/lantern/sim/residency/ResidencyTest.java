@@ -108,13 +108,14 @@ class ResidencyTest {
     plan(SMALL).settle();
     store(in(HOME));
     world.runFor(ofSeconds(5)).machines.forEach(Machine::kill);
+    long killedAtNanos = in(UNLISTED).nowNanos();
     narrowExceptIn(UNLISTED);
     awaitWell();
     store(in(HOME));
     world.runFor(ofSeconds(10));
     var standing = in(UNLISTED).process.standing(HOME);
     assertTrue(standing.cutOff());
-    assertTrue(standing.asOfNanos().isEmpty());
+    assertTrue(standing.asOfNanos().orElseThrow() <= killedAtNanos);
   }
 
   @Test

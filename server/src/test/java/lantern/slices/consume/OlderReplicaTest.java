@@ -43,12 +43,12 @@ class OlderReplicaTest {
   @Test
   void onlyPublishesThatNameAWriterAreRefused() {
     assertInstanceOf(Outcome.Stored.class, publishBy(Writer.named("outbox")));
-    byte[] endOfStatus = new WireWriter().int64(0).flag(true).toBytes();
+    byte[] endOfStatus = new WireWriter().int64(0).flag(true).number(2).toBytes();
     rig.inTransit =
         frame -> {
           int from = frame.length - endOfStatus.length;
           if (Arrays.equals(frame, from, frame.length, endOfStatus, 0, endOfStatus.length)) {
-            frame[frame.length - 1] = 0;
+            frame[frame.length - 2] = 0;
           }
         };
     rig.run(500);

@@ -46,7 +46,7 @@ class ChildTest {
             Proxy.newProxyInstance(
                 LaneIndex.class.getClassLoader(),
                 new Class<?>[] {LaneIndex.class},
-                (_, _, _) -> 0L);
+                (_, method, _) -> method.getReturnType() == boolean.class ? false : 0L);
     var lane =
         new LocalLane(new Lane(new LaneId(LISBON, 0), new MemoryLog(), atPositionZero), LISBON, 0);
     var pace = new BacklogPace(0);

@@ -62,7 +62,7 @@ class OutflowTest {
             Proxy.newProxyInstance(
                 LaneIndex.class.getClassLoader(),
                 new Class<?>[] {LaneIndex.class},
-                (_, _, _) -> 0L);
+                (_, method, _) -> method.getReturnType() == boolean.class ? false : 0L);
     var lane = new Lane(LANE, new MemoryLog(), atPositionZero);
     lane.adopt(FIRST);
     return new LocalLane(lane, new Region(region), 0);
