@@ -28,7 +28,6 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Pages say `lagging` while PostgreSQL is out of connections | [The fix for the relay's stall](bugs/full-database-starves-the-relay.md) | None has been written yet |
 | A cut-off replica gives up a start that its neighbours offered | 2 runs of 2 on real processes, and 0.6.0 passes. `CopySearch.seekStart` counts "I have it" towards giving up, once the offer has lapsed | None has been written yet |
 | Another region drops a short log | 2 runs of 2. `Lane.dropIfFlawedAndForeign` asks nobody first | The same |
-| A backup of 0.6.0 skips the copying of revocations | 3 runs of 3. `Upgrade.mayBeBehind` believes the backup's level after 3 s | The same |
 | Two restored homes wait for a third | 3 runs of 3. The wait may be right, but its message names the wrong home | The same |
 | `lantern revoke` repeats with a later time | 2 runs of 2. It drops the `before` of a 424 | The same |
 | A Java listener hangs in `allOf(started())` | [The fix for the direct wait](bugs/java-listener-waits-for-its-own-thread.md) | The same |
