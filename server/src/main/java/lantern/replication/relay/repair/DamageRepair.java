@@ -138,7 +138,7 @@ public final class DamageRepair {
 
   /** The entries are of no use but as proof, since a log cannot grow at its start. */
   private void receiveStart(Link from, Fetched fetched, long nowNanos) {
-    copy.noteAnswer(from.peer(), fetched, nowNanos);
+    if (localLane.isHome()) copy.noteAnswer(from.peer(), fetched, nowNanos);
     from.close();
   }
 
