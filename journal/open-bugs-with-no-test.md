@@ -31,6 +31,9 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Two restored homes wait for a third | 3 runs of 3. The wait may be right, but its message names the wrong home | The same |
 | `lantern revoke` repeats with a later time | 2 runs of 2. It drops the `before` of a 424 | The same |
 | A Java listener hangs in `allOf(started())` | [The fix for the direct wait](bugs/java-listener-waits-for-its-own-thread.md) | The same |
+| A lost record outruns the log | Seeds 7420015, 7420019 and 7420029 of `settings`, of 30 new ones | The cause is not confirmed |
+| Finishing an upgrade bars a region | 3 runs of 3, with 0.6.0 beside this release | None has been written yet |
+| An ended stream's connection closes, though it did not say that it would | A test's next request failed twice under load. `EventStream` leaves the header out for the sake of Node's `fetch` | The same |
 | Refusals for a missed window are not counted | One run, on one replica | None has been written yet |
 | A simulated run of config changes does not end | `scripts/simulate 7310003 1 configs` waits for the lock in `FloorFile.storeLanes`. A simulated worker has probably stopped in an fsync while it holds that, which would be a fault of the simulator alone | A test of it would hang |
 

@@ -22,3 +22,5 @@
 **Cost.** A replica that has lost its start is refilled up to 1.4 s for each voter later. While a lost start is unexpired and a neighbour is down, a restart waits 5 s. A home with no usable copy of a lane stays unready until an operator acts, where it used to go on with that lane empty.
 
 **Test.** `SharedFlawTest`.
+
+**A crash that this fix caused.** An answer about another home's lane was looked up among this home's rivals, which threw. Seeds 1396, 1732 and 1872 of `faults` showed it. Such answers are now ignored. No scenario of its own shows it yet.

@@ -13,3 +13,5 @@
 **Cost.** An issuer whose clock is over 5 s ahead must be corrected before the upgrade.
 
 **What is left.** A refused token becomes good once Lantern's clock nears its `iat`, even if its user was revoked meanwhile. A model that was testing this fix showed that with an issuer 15 s ahead. By then the token has the bytes of one that was rightly issued after the revocation, which must work. Only a `before` that may be further ahead could reach it, and the API refuses that. `RevocableTokensTest` has a marked test.
+
+**Tried and undone.** A `before` of up to a day ahead reached such tokens. It was taken back, since the manual promises 400 past 5 s, and a tester showed that a leader of 0.6.0 stored it in a form that new homes missed.

@@ -86,6 +86,15 @@ class RevocableTokensTest {
     assertTrue(token.grant().id().issuedAtSeconds() < madeEarlier.before());
   }
 
+  @Test
+  @KnownBug("future-iat-works-later")
+  void aCallWithNoTimeReachesATokenThatWillBeTakenLater() throws Exception {
+    byte[] call = "{\"sub\":\"bo\"}".getBytes(UTF_8);
+    var madeEarlier = RevokeBody.parse(call, call.length, (1_800_000_000L - 15) * 1000);
+    var token = (Accepted) verify("\"sub\":\"bo\",\"iat\":1800000000");
+    assertTrue(token.grant().id().issuedAtSeconds() < madeEarlier.before());
+  }
+
   private Verdict verify(String claims) throws Exception {
     String payload = "{\"exp\":1800009000,\"lantern\":{}," + claims + "}";
     return access.verify(hs256(SECRET, "{\"alg\":\"HS256\"}", payload));
