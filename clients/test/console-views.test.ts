@@ -81,6 +81,20 @@ test('a sick replica is amber, and every problem is counted and can be read', as
   ok(panel && last && last.bottom <= panel.bottom);
 });
 
+test('a region is shown as cut off only if all its replicas are', async (t) => {
+  const view = viewOf(['lisbon', 'mumbai', 'sydney'], 3);
+  const [, mumbai = [], sydney = []] = view.regions.map(({ replicas }) => replicas);
+  for (const { state } of [...mumbai.slice(2), ...sydney]) {
+    Object.assign(state.homes[0] ?? {}, { state: 'cut_off', lag_ms: 15_000 });
+  }
+  const page = await show(t, view);
+  deepEqual(await page.locator('[data-home=lisbon].lag').allTextContents(), [
+    '120 ms',
+    '15 s',
+    'cut off',
+  ]);
+});
+
 test('a full egress and a narrow link are drawn, with what they carry', async (t) => {
   const view = viewOf(['lisbon', 'mumbai', 'sydney'], 1);
   const rates = { from: 'lisbon', capacity: 500_000, load: 400_000 };

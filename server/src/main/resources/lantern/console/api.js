@@ -26,14 +26,14 @@ import { byId } from './dom.js';
  * @typedef {{regions: RegionView[], bottlenecks: Bottleneck[], problems: Problem[]}} ClusterView
  *
  * @typedef {{process: string, error: string}} Unanswered
- * @typedef {{topic: string, watch: boolean, asked_at: string, left_at: string | null, from: string, cursor: string, behind: number, lag_ms: number | null}} Followed
+ * @typedef {{topic: string, watch: boolean, roster: boolean, asked_at: string, left_at: string | null, from: string, cursor: string, behind: number, lag_ms: number | null}} Followed
  * @typedef {{time: string, type: string, code: string, topic?: string, home?: string, cursor?: string, message?: string}} Notice
  * @typedef {{process: string, region: string, user: string | null, address: string | null, forwarded_for: string | null, transport: string}} Peer
  * @typedef {{opened_at: string, age_ms: number, ended_at: string | null, reason: string | null, message: string | null}} Life
  * @typedef {Peer & Life & {stalled: boolean, topic_count: number, topics: Followed[], earlier_topics: Followed[], notices: Notice[]}} Connection
- * @typedef {{connections: Connection[], connection_count: number, ended: Connection[], ended_count: number, unanswered: Unanswered[]}} ConnectionsView
+ * @typedef {{connections: Connection[], connection_count: number, ended: Connection[], ended_count: number, forgotten_until: string | null, unanswered: Unanswered[]}} ConnectionsView
  * @typedef {{seq: number, time: string | null, bytes: number, preview: string | null}} StoredEvent
- * @typedef {{topic: string, epoch: string, head: number, truncated: boolean, events: StoredEvent[]}} TopicView
+ * @typedef {{topic: string, epoch: string, head: number, state: HomeState, lag_ms: number | null, truncated: boolean, events: StoredEvent[]}} TopicView
  * @typedef {{project: string, published: number, published_bytes: number, delivered: number, socket_seconds: number}} ProjectUsage
  * @typedef {{projects: ProjectUsage[], next: string | null, others: ProjectUsage, unanswered: Unanswered[]}} UsageView
  *

@@ -1,7 +1,7 @@
 // The connections of a user, or of a topic's viewers.
 
 import { h, table } from './dom.js';
-import { endingOf, RESETS, seqOf } from './explain.js';
+import { endingOf, isCutShort, RESETS, seqOf } from './explain.js';
 import { duration, moment, plural } from './format.js';
 
 /** @import { Connection, ConnectionsView, Followed, Notice, Unanswered } from './api.js' */
@@ -17,10 +17,12 @@ export function connectionsPanel(title, view, linkTo) {
     h('h2', {}, title, h('small', {}, counts)),
     unansweredNote(view.unanswered),
     all.length === 0 &&
+      h('p', { class: 'faint' }, 'None is on record. A user is the sub of a token, spelt exactly.'),
+    view.forgotten_until &&
       h(
         'p',
         { class: 'faint' },
-        'None is on record. A user is the sub of a token, spelt exactly. A process that restarts forgets its ended connections.',
+        `Connections that ended by ${moment(view.forgotten_until)} may not be on record.`,
       ),
     isCutShort(view) &&
       h(
@@ -31,10 +33,6 @@ export function connectionsPanel(title, view, linkTo) {
     all.map((connection) => card(connection, linkTo)),
   );
 }
-
-/** @param {ConnectionsView} view */
-export const isCutShort = (view) =>
-  view.connections.length + view.ended.length < view.connection_count + view.ended_count;
 
 /** @param {Unanswered[]} unanswered */
 export const unansweredNote = (unanswered) =>
@@ -91,7 +89,7 @@ function stateOf({ reason, stalled }) {
 }
 
 /** @type {(followed: Followed, linkTo: LinkTo) => (string | Element)[]} */
-function row({ topic, watch, asked_at, left_at, from, cursor, behind, lag_ms }, linkTo) {
+function row({ topic, watch, roster, asked_at, left_at, from, cursor, behind, lag_ms }, linkTo) {
   const [first, last] = [seqOf(from) + 1, seqOf(cursor)];
   const events = first === last ? `#${last}` : `#${first} to #${last}`;
   const sent = watch ? `the latest value, up to #${last}` : events;
@@ -100,12 +98,14 @@ function row({ topic, watch, asked_at, left_at, from, cursor, behind, lag_ms }, 
       ? `a roster in ${topic.split('/_lantern/')[0]}`
       : h('a', { href: linkTo({ topic }) }, topic),
     left_at ? `${moment(asked_at)} to ${moment(left_at)}` : `from ${moment(asked_at)}`,
-    h(
-      'span',
-      { title: `cursor ${cursor}` },
-      first > last ? `nothing${last ? ` after #${last}` : ''}` : sent,
-    ),
-    behind > 0 ? plural(behind, 'event') : '–',
+    roster
+      ? 'its roster'
+      : h(
+          'span',
+          { title: `cursor ${cursor}` },
+          first > last ? `nothing${last ? ` after #${last}` : ''}` : sent,
+        ),
+    behind > 0 && !roster ? plural(behind, 'event') : '–',
     duration(lag_ms),
   ];
 }

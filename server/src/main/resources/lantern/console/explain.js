@@ -2,7 +2,7 @@
 
 import { duration, moment } from './format.js';
 
-/** @import { Connection, Followed, StoredEvent, TopicView } from './api.js' */
+/** @import { Connection, ConnectionsView, Followed, StoredEvent, TopicView } from './api.js' */
 /** @typedef {{tone: string, label: string, why: string}} Fate */
 /** @typedef {Followed & {connection: Connection, first: number, last: number}} Stretch */
 
@@ -28,12 +28,17 @@ export const RESETS = {
 /** @param {Connection} connection */
 export const endingOf = ({ reason, message }) => ENDINGS[reason ?? ''] ?? message;
 
-/** @type {(event: StoredEvent, topic: TopicView, connections: Connection[]) => Fate} */
-export function explain(event, { topic, epoch }, connections) {
+/** @param {ConnectionsView} view */
+export const isCutShort = (view) =>
+  view.connections.length + view.ended.length < view.connection_count + view.ended_count;
+
+/** @type {(event: StoredEvent, topic: TopicView, who: ConnectionsView) => Fate} */
+export function explain(event, { topic, epoch }, who) {
+  const connections = [...who.connections, ...who.ended];
   const stretches = connections
     .flatMap((connection) =>
       [...connection.earlier_topics, ...connection.topics]
-        .filter((followed) => followed.topic === topic)
+        .filter((followed) => followed.topic === topic && !followed.roster)
         .map((followed) => {
           // Numbers of another epoch say nothing of these events.
           const place = (/** @type {string} */ at) => (at.startsWith(`${epoch}-`) ? seqOf(at) : 0);
@@ -47,15 +52,23 @@ export function explain(event, { topic, epoch }, connections) {
     )
     .sort((a, b) => a.asked_at.localeCompare(b.asked_at));
   const short = stretches.filter(({ last }) => last < event.seq);
-  return (
-    sent(event, stretches) ??
-    waiting(short) ??
-    skipped(event.seq, short) ?? {
-      tone: 'bad',
-      label: 'not sent',
-      why: `${absence(event, topic, connections, short)} ${comeback(event, stretches)}`.trim(),
-    }
-  );
+  const fate = sent(event, stretches) ?? waiting(short) ?? skipped(event.seq, short);
+  if (fate) return fate;
+  const cause = causeOfAbsence(event, topic, connections, short);
+  const gap = gapInRecords(event, who);
+  if (cause && !gap) {
+    return { tone: 'bad', label: 'not sent', why: `${cause} ${comeback(event, stretches)}`.trim() };
+  }
+  const why = `No connection on record was sent it. ${cause} ${gap || comeback(event, stretches)}`;
+  return { tone: 'unknown', label: 'unknown', why: why.trim() };
+}
+
+/** Why a connection that is not listed may have been sent it. @type {(event: StoredEvent, who: ConnectionsView) => string} */
+function gapInRecords({ time }, who) {
+  if (who.unanswered.length > 0) return 'A process that did not answer may have sent it.';
+  if (isCutShort(who)) return 'A connection that is not listed may have been sent it.';
+  if (!who.forgotten_until || (time && time > who.forgotten_until)) return '';
+  return `It may have been sent on a connection that ended by ${moment(who.forgotten_until)}, whose record is gone.`;
 }
 
 /** @type {(event: StoredEvent, stretches: Stretch[]) => Fate | undefined} */
@@ -110,8 +123,8 @@ function skipped(seq, short) {
 }
 
 /** @type {(event: StoredEvent, topic: string, connections: Connection[], short: Stretch[]) => string} */
-function absence({ time }, topic, connections, short) {
-  if (!time) return 'No connection on record was sent it.';
+function causeOfAbsence({ time }, topic, connections, short) {
+  if (!time) return '';
   const isOpenThen = (/** @type {Connection} */ { opened_at, ended_at }) =>
     opened_at <= time && time <= (ended_at ?? time);
   const refusal = connections
@@ -127,9 +140,7 @@ function absence({ time }, topic, connections, short) {
     const { connection } = before;
     return `${delay(before)} The connection ended at ${moment(before.connection.ended_at)}: ${endingOf(connection)}.`;
   }
-  return connections.some(isOpenThen)
-    ? 'The user was connected, with no subscription to this topic on record.'
-    : 'No connection of this user is on record for that time.';
+  return '';
 }
 
 /** @type {(event: StoredEvent, stretches: Stretch[]) => string} */

@@ -13,7 +13,7 @@ export function duration(ms) {
 
 /** @param {number} count */
 export function bytes(count) {
-  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, count)) / 3));
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, Number(count.toPrecision(3)))) / 3));
   return `${amount(count / 1000 ** power)} ${['B', 'kB', 'MB', 'GB', 'TB'][power]}`;
 }
 

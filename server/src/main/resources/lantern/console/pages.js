@@ -38,10 +38,12 @@ export function followLinks(pages) {
 export function searchForm(page, asked, title, hint, fields) {
   const onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
-    const entered = [...new FormData(/** @type {HTMLFormElement} */ (event.target))];
+    const entered = new FormData(/** @type {HTMLFormElement} */ (event.target));
     const link = linkTo(
       page,
-      Object.fromEntries(entered.map(([name, value]) => [name, `${value}`.trim()])),
+      Object.fromEntries(
+        fields.map(({ name, type }) => [name, toLink(type, `${entered.get(name)}`.trim())]),
+      ),
     );
     if (link === location.hash) dispatchEvent(new Event('hashchange'));
     else location.hash = link;
@@ -58,12 +60,29 @@ export function searchForm(page, asked, title, hint, fields) {
           'label',
           {},
           label,
-          h('input', { ...field, value: asked[field.name] ?? '', spellcheck: 'false' }),
+          h('input', {
+            ...field,
+            value: toField(field.type, asked[field.name] ?? ''),
+            spellcheck: 'false',
+          }),
         ),
       ),
       h('button', { class: 'primary', type: 'submit' }, 'Look up'),
     ),
   );
+}
+
+/** @type {(type: string | undefined, text: string) => boolean} */
+const isTime = (type, text) => type === 'datetime-local' && !Number.isNaN(Date.parse(text));
+
+/** A field's time is in the browser's zone, and a link's in UTC. @type {(type: string | undefined, text: string) => string} */
+const toLink = (type, text) => (isTime(type, text) ? new Date(text).toISOString() : text);
+
+/** @type {typeof toLink} */
+function toField(type, text) {
+  if (!isTime(type, text)) return text;
+  const time = new Date(text);
+  return new Date(time.getTime() - time.getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
 }
 
 /** @type {(title: string, error: Error) => Element} */

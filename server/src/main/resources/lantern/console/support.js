@@ -1,10 +1,10 @@
 // The page for a user, a topic, or what one was sent of the other.
 
 import { adminGet } from './api.js';
-import { connectionsPanel, isCutShort } from './connections.js';
+import { connectionsPanel } from './connections.js';
 import { h, table } from './dom.js';
-import { explain } from './explain.js';
-import { bytes, moment } from './format.js';
+import { explain, isCutShort } from './explain.js';
+import { bytes, duration, moment } from './format.js';
 import { failure, linkTo, searchForm } from './pages.js';
 
 /** @import { ConnectionsView, StoredEvent, TopicView } from './api.js' */
@@ -56,9 +56,10 @@ export const supportPage = {
 /** @type {(view: TopicView, user: string, who: ConnectionsView | undefined) => Element} */
 function eventsPanel(view, user, who) {
   const { topic, head, events, truncated } = view;
-  const connections = who && [...who.connections, ...who.ended];
+  const doubt = staleness(view);
+  const last = events.at(-1)?.seq ?? head;
   const row = (/** @type {StoredEvent} */ event) => {
-    const fate = connections && explain(event, view, connections);
+    const fate = who && explain(event, view, who);
     return [
       `#${event.seq}`,
       h(
@@ -78,8 +79,12 @@ function eventsPanel(view, user, who) {
     ];
   };
   const notes = [
-    head === 0 && 'Nothing has ever been published to this topic. Check its spelling.',
-    head > 0 && events.length === 0 && !truncated && 'No event is as late as that.',
+    head === 0 && !doubt && 'Nothing has ever been published to this topic. Check its spelling.',
+    head > 0 &&
+      events.length === 0 &&
+      !truncated &&
+      `No event${doubt && ' here'} is as late as that.`,
+    last < head && `The list stops at #${last}. For later events, give a later time.`,
     truncated &&
       `${events.length ? 'Earlier events' : 'Its events'} have expired, or the topic was reset after them.`,
     events[0]?.preview === null &&
@@ -91,7 +96,13 @@ function eventsPanel(view, user, who) {
   return h(
     'section',
     { 'aria-label': 'Events', class: 'stored' },
-    h('h2', {}, `Events of ${topic}`, h('small', {}, head > 0 && `the latest is #${head}`)),
+    h(
+      'h2',
+      {},
+      `Events of ${topic}`,
+      h('small', {}, head > 0 && `the latest${doubt && ' here'} is #${head}`),
+    ),
+    doubt && h('p', { class: 'gap warn' }, doubt),
     events.length > 0 &&
       table(
         ['Event', 'Stored', 'Size', 'Data', who && `For ${user}`],
@@ -99,4 +110,13 @@ function eventsPanel(view, user, who) {
       ),
     notes.map((note) => note && h('p', { class: 'faint' }, note)),
   );
+}
+
+/** Why this replica may lack the newest events, if it may. @param {TopicView} view */
+function staleness({ topic, state, lag_ms }) {
+  if (state === 'live') return '';
+  const home = topic.split('/')[0];
+  const trouble = state === 'cut_off' ? 'is cut off from' : 'lags behind';
+  const missing = lag_ms === null ? 'any event' : `the events of the last ${duration(lag_ms)}`;
+  return `This replica ${trouble} ${home}, so it may lack ${missing}. Ask another replica in ${home}.`;
 }

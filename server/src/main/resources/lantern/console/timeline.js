@@ -7,9 +7,9 @@ import { gatewaysOf, nameOf } from './gateways.js';
 
 /**
  * @typedef {object} Feed One home's events, as one region gets them.
- * @property {HomeState | 'unknown' | 'not_kept'} state that of the region's worst ready replica, like the lag
+ * @property {HomeState | 'unknown' | 'not_kept'} state `live` or `cut_off` only if every ready replica is
  * @property {boolean} flows whether any ready replica gets it
- * @property {number | null} lagMs
+ * @property {number | null} lagMs that of the worst ready replica
  * @property {Map<string, number>} lanesByParent
  *
  * @typedef {object} Region
@@ -28,7 +28,6 @@ import { gatewaysOf, nameOf } from './gateways.js';
 
 export const WINDOW_MS = 300_000;
 const CHANGES_KEPT = 100;
-const WORST_FIRST = /** @type {const} */ (['cut_off', 'lagging', 'live']);
 const TONES = /** @type {const} */ ({
   ready: 'good',
   sick: 'warn',
@@ -189,10 +188,11 @@ function feed(states, home) {
   const pulled = states.flatMap(({ feeds }) => feeds.filter((one) => one.home === home));
   const isKept = states.some(({ homes }) => homes.some((one) => one.home === home));
   const otherwise = isKept || states.length === 0 ? 'unknown' : 'not_kept';
+  const [first = otherwise, ...others] = new Set(standings.map(({ state }) => state));
   // While a lane changes hands, two replicas may both report it.
   const parents = [...new Map(pulled.map(({ lane, parent }) => [lane, parent])).values()].sort();
   return {
-    state: WORST_FIRST.find((state) => standings.some((one) => one.state === state)) ?? otherwise,
+    state: others.length > 0 ? 'lagging' : first,
     flows: standings.some(({ state }) => state !== 'cut_off'),
     lagMs: lags.length ? Math.max(...lags) : null,
     lanesByParent: new Map(

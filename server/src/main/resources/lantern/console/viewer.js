@@ -29,6 +29,9 @@ function refusalOf(error) {
   return `${outcome}: ${REASONS[code] ?? code.replaceAll('_', ' ')}`;
 }
 
+/** @param {unknown} error */
+const messageOf = (error) => (error instanceof Error ? error.message : `${error}`);
+
 /** A browser in one region. Its board changes only by a snapshot, and the events after it. */
 export class Viewer {
   /** Empty until the first snapshot. @type {number[]} */
@@ -42,7 +45,9 @@ export class Viewer {
   #awaited;
   /** @type {TopicState} */
   #state = 'connecting';
+  /** Why the board cannot be followed. */
   #refusal = '';
+  #failedRevoke = '';
   #topic;
   #changed;
   #lantern;
@@ -69,6 +74,7 @@ export class Viewer {
         onEvent: (event) => this.#apply(event),
         onState: (state) => {
           this.#state = state;
+          if (state === 'live') this.#refusal = '';
           changed();
         },
         onError: (error) => this.#refused(error),
@@ -145,9 +151,11 @@ export class Viewer {
       h('div', { class: 'board' }, COLUMNS.map(column)),
       this.#awaited && h('p', {}, 'The latest moves have not reached this region.'),
       h('ol', { class: 'events' }, events),
-      this.#visitor.view(this.#publisher, (error) => this.#refused(error)),
+      this.#visitor.view(this.#publisher, (error) => this.#revokeFailed(error)),
       h('div', { class: 'switches' }, controls),
-      this.#refusal && h('p', { class: 'refusal', role: 'alert' }, this.#refusal),
+      ...[this.#refusal, this.#failedRevoke].map(
+        (why) => why && h('p', { class: 'refusal', role: 'alert' }, why),
+      ),
     ]);
   }
 
@@ -230,7 +238,17 @@ export class Viewer {
 
   /** @param {unknown} error */
   #refused(error) {
-    this.#refusal = error instanceof Error ? error.message : `${error}`;
+    this.#refusal = messageOf(error);
     this.#changed();
+  }
+
+  /** @param {unknown} error */
+  #revokeFailed(error) {
+    const show = (/** @type {string} */ text) => {
+      this.#failedRevoke = text;
+      this.#changed();
+    };
+    show(messageOf(error));
+    setTimeout(show, REFUSAL_SHOWN_MS, '');
   }
 }

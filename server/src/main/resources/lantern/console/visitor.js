@@ -72,7 +72,10 @@ export class Visitor {
   view(backend, failed) {
     const revoke = () => {
       this.#isSignedIn = false;
-      backend.revoke({ sub: this.#user }).catch(failed);
+      backend.revoke({ sub: this.#user }).catch((error) => {
+        this.#isSignedIn = true;
+        failed(error);
+      });
     };
     const names = this.#roster?.members?.map(({ user }) => user).join(', ');
     return h(

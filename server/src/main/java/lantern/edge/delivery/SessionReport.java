@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
 public record SessionReport(
     boolean isStalled, int topicCount, List<Place> places, List<Notice> notices) {
   /**
-   * One subscription or watch.
+   * One subscription, watch or membership of a room.
    *
+   * @param isRoster it has joined the topic's roster, and the numbers count rosters
    * @param fromSeq its cursor when it was answered, or last reset
    * @param lagNanos how old an event that it has not been sent may be, or {@link #UNKNOWN_LAG}
    */
   public record Place(
       Topic topic,
       boolean isWatch,
+      boolean isRoster,
       long askedNanos,
       Epoch epoch,
       long fromSeq,
@@ -35,14 +37,20 @@ public record SessionReport(
     static Place of(Subscription it, long nowNanos) {
       var asOfNanos = it.completeAsOfNanos();
       return new Place(
-          it.feed.topic,
+          nameOf(it),
           it instanceof ValueWatch,
+          it instanceof ValueWatch watch && watch.room != null,
           it.arrivedNanos,
           it.epoch,
           Math.max(0, it.isAnswered() ? it.fromSeq : it.seq),
           Math.max(0, it.seq),
           it.feed.head(),
           asOfNanos.isEmpty() ? UNKNOWN_LAG : Math.max(0, nowNanos - asOfNanos.getAsLong()));
+    }
+
+    /** The topic that the client named. */
+    static Topic nameOf(Subscription it) {
+      return it instanceof ValueWatch watch && watch.room != null ? watch.room : it.feed.topic;
     }
 
     long heapBytes() {

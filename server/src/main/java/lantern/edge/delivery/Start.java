@@ -3,6 +3,7 @@ package lantern.edge.delivery;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
 
 /** Where a client asks to begin reading a topic. */
 public sealed interface Start {
@@ -38,8 +39,13 @@ public sealed interface Start {
    * A watch: only ever the newest event.
    *
    * @param held what the client has, if that is a cursor
+   * @param room the topic that the client joined, if this watches its roster
    */
-  record Newest(Start held, WatchPace pace) implements Start {}
+  record Newest(Start held, WatchPace pace, @Nullable Topic room) implements Start {
+    public Newest(Start held, WatchPace pace) {
+      this(held, pace, null);
+    }
+  }
 
   /** A request with some other mistake than its cursor. */
   record Mistaken(String advice) implements Start {}
@@ -48,7 +54,7 @@ public sealed interface Start {
   default boolean hasCursor() {
     return this instanceof After
         || this instanceof Given
-        || (this instanceof Newest(Start held, _) && held.hasCursor());
+        || (this instanceof Newest(Start held, _, _) && held.hasCursor());
   }
 
   /** The cursor that this stands for on a topic with that head. */
@@ -60,7 +66,7 @@ public sealed interface Start {
       case After(Cursor cursor) -> cursor;
       case Given(Cursor cursor) -> cursor.renamedFor(topic);
       case Last(int count) -> new Cursor(head.epoch(), Math.max(0, head.seq() - count));
-      case Newest(Start held, _) when held.hasCursor() -> held.on(topic, head);
+      case Newest(Start held, _, _) when held.hasCursor() -> held.on(topic, head);
       case Newest _ -> new Cursor(head.epoch(), ValueWatch.NOTHING_HELD);
       case Malformed _, Mistaken _ -> throw new IllegalStateException("a mistake is refused first");
     };

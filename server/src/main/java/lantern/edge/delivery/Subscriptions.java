@@ -37,9 +37,9 @@ final class Subscriptions {
     return byTopic.values();
   }
 
-  /** One or none. */
+  /** Its subscription to that topic, and its watch of that topic's roster. */
   List<Subscription> on(Topic topic) {
-    return byTopic.get(topic) instanceof Subscription one ? List.of(one) : List.of();
+    return all().stream().filter(it -> topic.equals(SessionReport.Place.nameOf(it))).toList();
   }
 
   /** See {@link Session#permit}. */
@@ -185,7 +185,7 @@ final class Subscriptions {
   private void add(TopicFeed feed, ClientRequests.Subscribe request, Cursor head, long nowNanos) {
     Cursor at = request.start().on(feed.topic, head);
     Subscription subscription =
-        request.start() instanceof Start.Newest(_, WatchPace pace)
+        request.start() instanceof Start.Newest(_, WatchPace pace, _)
             ? new ValueWatch(session, feed, at, request, pace, delivery.values, nowNanos)
             : new EventSubscription(session, feed, at, request, nowNanos);
     delivery.usage.follow(feed, all(), nowNanos);

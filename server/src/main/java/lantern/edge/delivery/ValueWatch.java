@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class ValueWatch extends Subscription {
   static final long NOTHING_HELD = -1;
 
   private static final byte[] NO_DATA = {};
+
+  /** See {@link Start.Newest#room}. */
+  final @Nullable Topic room;
 
   private final WatchPace pace;
   private final LatestValues values;
@@ -40,6 +44,7 @@ final class ValueWatch extends Subscription {
       LatestValues values,
       long nowNanos) {
     super(session, feed, at, request, nowNanos);
+    this.room = request.start() instanceof Start.Newest it ? it.room() : null;
     this.pace = pace;
     this.values = values;
     feed.watchers++;

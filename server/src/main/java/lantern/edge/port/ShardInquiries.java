@@ -22,7 +22,7 @@ record ShardInquiries(List<Shard> shards) implements SupportDesk {
       var own = new CompletableFuture<ConnectionQuery.Matches>();
       shard.loop.execute(
           () -> {
-            var ended = query.select(shard.ended.find(query).toList());
+            var ended = shard.ended.select(query);
             look(shard, shard.subscribers.all(), query, ended, own);
           });
       found = found.thenCombine(own, query::merge);

@@ -290,7 +290,7 @@ public final class Attendee {
     var room = new Joined(topic, rosterOf(topic), presence.nextArrival());
     rooms.add(room);
     presence.attendees.add(this);
-    connection.watch(room.roster);
+    connection.watch(room.roster, topic);
     return room;
   }
 

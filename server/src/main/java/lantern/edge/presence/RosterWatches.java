@@ -80,8 +80,8 @@ public final class RosterWatches {
     return true;
   }
 
-  void watch(Topic roster) {
-    session.subscribe(roster, new Start.Newest(new Start.Latest(), WatchPace.AT_ONCE));
+  void watch(Topic roster, Topic room) {
+    session.subscribe(roster, new Start.Newest(new Start.Latest(), WatchPace.AT_ONCE, room));
   }
 
   void unwatch(Topic roster) {

@@ -43,6 +43,7 @@ public final class AdminClient implements AutoCloseable {
   private final Supplier<Config> config;
   private final Duration timeout;
   private final HttpClient http;
+  private final CallQueues calls = new CallQueues();
 
   public AdminClient(Config config) {
     this(config, 0);
@@ -78,13 +79,13 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /** Of every listed replica, and of every gateway that one of them serves, by their names. */
-  Map<String, String> adminAddresses(Optional<String> token) {
+  Map<String, String> adminAddresses(ClusterView view) {
     var addresses = new LinkedHashMap<String, String>();
     config
         .get()
         .replicas()
         .forEach(it -> addresses.put(it.id().name(), Notation.hostAndPort(it.admin())));
-    view(token).regions().stream()
+    view.regions().stream()
         .flatMap(region -> region.gateways().stream())
         .forEach(it -> addresses.put(it.state().gateway(), it.state().gateway()));
     return addresses;
@@ -224,8 +225,15 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private CompletableFuture<HttpResponse<byte[]>> send(HttpRequest.Builder request) {
+    HttpRequest built = request.build();
+    return calls
+        .inTurn(built.uri().getRawAuthority(), () -> sendNow(built))
+        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> sendNow(HttpRequest request) {
     return http.sendAsync(
-            request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), ANSWER_MAX_BYTES))
+            request, BodyHandlers.limiting(BodyHandlers.ofByteArray(), ANSWER_MAX_BYTES))
         .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

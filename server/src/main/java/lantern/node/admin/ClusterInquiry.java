@@ -14,10 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lantern.base.meter.ProjectUsage;
 import lantern.base.topic.Topic;
 import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a question to every replica and gateway, and adds up their answers. */
 public final class ClusterInquiry {
@@ -33,11 +37,38 @@ public final class ClusterInquiry {
   /** Each process's admin address, by its name. */
   private final Map<String, String> addresses;
 
+  /** When a process last started or left, and so lost its records. Null if none answered. */
+  private final @Nullable String lastLoss;
+
   /** Asks the replicas which gateways there are. */
   public ClusterInquiry(AdminClient client, Optional<String> token) {
     this.client = client;
     this.token = token;
-    this.addresses = client.adminAddresses(token);
+    ClusterView view = client.view(token);
+    this.addresses = client.adminAddresses(view);
+    this.lastLoss =
+        view.regions().stream()
+            .flatMap(ClusterInquiry::millisSinceLosses)
+            .min(Long::compare)
+            .map(millis -> Timestamps.format(view.atEpochMs() - millis))
+            .orElse(null);
+  }
+
+  private static Stream<Long> millisSinceLosses(ClusterView.RegionView region) {
+    var running =
+        region.gateways().stream()
+            .map(GatewayView::state)
+            .filter(it -> it.goneMs() == null)
+            .collect(
+                Collectors.toMap(ReplicaState.Gateway::gateway, ReplicaState.Gateway::uptimeMs));
+    var gone =
+        region.states().stream()
+            .flatMap(state -> state.departedGateways().stream())
+            .filter(it -> !running.containsKey(it.gateway()))
+            .flatMap(it -> Stream.ofNullable(it.goneMs()));
+    return Stream.of(
+            region.states().stream().map(ReplicaState::uptimeMs), running.values().stream(), gone)
+        .flatMap(Function.identity());
   }
 
   /** For {@code /v1/cluster/connections}. */
@@ -56,7 +87,7 @@ public final class ClusterInquiry {
     return gather(
         path,
         ConnectionsView.class,
-        ConnectionsView.NONE,
+        ConnectionsView.NONE.forgetting(lastLoss),
         (sum, more) -> sum.plus(more, limit),
         ConnectionsView::lacking);
   }
@@ -103,7 +134,9 @@ public final class ClusterInquiry {
   public UsageView busiest(int count) {
     var picked = usagePage("busiest=" + 4 * count, Integer.MAX_VALUE).busiest(count);
     if (picked.projects().isEmpty()) return picked;
-    return usageOf(picked.projects().stream().map(ProjectUsage::project).toList()).busiest(count);
+    var whole = usageOf(picked.projects().stream().map(ProjectUsage::project).toList());
+    var silent = Stream.concat(picked.unanswered().stream(), whole.unanswered().stream());
+    return whole.busiest(count).lacking(silent.distinct().toList());
   }
 
   private UsageView usagePage(String query, int limit) {

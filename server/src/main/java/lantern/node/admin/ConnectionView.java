@@ -47,12 +47,14 @@ public record ConnectionView(
   /**
    * It was sent the events after {@code from}, through {@code cursor}. A watch is sent only some.
    *
+   * @param roster it joined the topic's roster, so the cursors count rosters and not events
    * @param behind events that its process had, and had not sent it
    * @param leftAt when it ended or was reset, if that was before the connection ended
    */
   public record Followed(
       String topic,
       boolean watch,
+      boolean roster,
       String askedAt,
       @Nullable String leftAt,
       String from,
@@ -125,6 +127,7 @@ public record ConnectionView(
     return new Followed(
         it.topic().name(),
         it.isWatch(),
+        it.isRoster(),
         now.timeOf(it.askedNanos()),
         leftAt,
         new Cursor(it.epoch(), it.fromSeq()).renamedFor(it.topic()).toString(),

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.edge.port.records.ConnectionQuery;
 import lantern.edge.port.records.ConnectionRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to {@code /v1/connections}, from one process or from all.
@@ -16,25 +18,32 @@ import lantern.edge.port.records.ConnectionRecord;
  * @param connections the open ones that are furthest behind
  * @param connectionCount includes those that the limit leaves out
  * @param ended the last to end is first
+ * @param forgottenUntil connections that ended by then may no longer be on record
  */
 public record ConnectionsView(
     List<ConnectionView> connections,
     long connectionCount,
     List<ConnectionView> ended,
     long endedCount,
+    @Nullable String forgottenUntil,
     List<Unanswered> unanswered) {
-  static final ConnectionsView NONE = new ConnectionsView(List.of(), 0, List.of(), 0, List.of());
+  static final ConnectionsView NONE =
+      new ConnectionsView(List.of(), 0, List.of(), 0, null, List.of());
 
   /** For each list, so that a process's answer stays under 1 MiB. */
   private static final int LIST_MAX_BYTES = 500_000;
 
   static ConnectionsView of(
-      ConnectionQuery.Matches found, Function<ConnectionRecord, ConnectionView> view) {
+      ConnectionQuery.Matches found,
+      Function<ConnectionRecord, ConnectionView> view,
+      ConnectionView.Now now) {
+    var forgottenNanos = found.forgottenNanos();
     return new ConnectionsView(
         fit(found.open(), view),
         found.openCount(),
         fit(found.ended(), view),
         found.endedCount(),
+        forgottenNanos.isEmpty() ? null : now.timeOf(forgottenNanos.getAsLong()),
         List.of());
   }
 
@@ -43,16 +52,28 @@ public record ConnectionsView(
         Comparator.comparingLong(ConnectionView::eventsBehind)
             .thenComparing(ConnectionView::openedAt);
     return new ConnectionsView(
-        greatest(connections, more.connections, furthestBehind, limit),
-        connectionCount + more.connectionCount,
-        greatest(
-            ended, more.ended, Comparator.comparing(it -> String.valueOf(it.endedAt())), limit),
-        endedCount + more.endedCount,
-        List.of());
+            greatest(connections, more.connections, furthestBehind, limit),
+            connectionCount + more.connectionCount,
+            greatest(
+                ended, more.ended, Comparator.comparing(it -> String.valueOf(it.endedAt())), limit),
+            endedCount + more.endedCount,
+            forgottenUntil,
+            List.of())
+        .forgetting(more.forgottenUntil);
+  }
+
+  ConnectionsView forgetting(@Nullable String until) {
+    String latest =
+        Stream.of(forgottenUntil, until)
+            .filter(Objects::nonNull)
+            .max(String::compareTo)
+            .orElse(null);
+    return new ConnectionsView(connections, connectionCount, ended, endedCount, latest, unanswered);
   }
 
   ConnectionsView lacking(List<Unanswered> processes) {
-    return new ConnectionsView(connections, connectionCount, ended, endedCount, processes);
+    return new ConnectionsView(
+        connections, connectionCount, ended, endedCount, forgottenUntil, processes);
   }
 
   private static List<ConnectionView> greatest(

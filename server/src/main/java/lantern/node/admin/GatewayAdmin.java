@@ -58,6 +58,7 @@ public final class GatewayAdmin {
             parts.security.access(),
             () -> Origins.of(parts.config.get(), Notation.address(parts.name)),
             parts.desk,
+            parts.freshness,
             parts.meters.usage);
   }
 

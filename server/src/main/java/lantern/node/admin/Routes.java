@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Routes implements Guard.Router {
   static final int CHANGE_MAX_BYTES = 16 * 1024;
 
-  /** Each holds a connection to every replica. */
-  private static final int VIEWS_MAX_AT_ONCE = 4;
+  /** Each holds the state of every replica. */
+  private static final int VIEWS_MAX_AT_ONCE = 16;
 
   private static final AdminReply NOT_FROM_TOOL =
       AdminReply.error(403, "forbidden", "send application/json, and not from a web page");
@@ -50,6 +50,7 @@ final class Routes implements Guard.Router {
             parts.security().access(),
             () -> Origins.of(config.get(), listed.admin()),
             parts.desk(),
+            parts.freshness(),
             parts.meters().usage);
   }
 

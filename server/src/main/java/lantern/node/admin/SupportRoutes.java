@@ -15,6 +15,7 @@ import lantern.base.access.Verdict;
 import lantern.base.cluster.Region;
 import lantern.base.meter.ProjectUsage;
 import lantern.base.meter.UsageLedger;
+import lantern.base.topic.Freshness;
 import lantern.base.topic.Topic;
 import lantern.edge.port.protocol.JsonWriter;
 import lantern.edge.port.protocol.Refusal;
@@ -33,6 +34,7 @@ record SupportRoutes(
     Access access,
     Supplier<Origins> origins,
     SupportDesk desk,
+    Freshness freshness,
     UsageLedger ledger) {
   static final int MAX_LIMIT = 1000;
 
@@ -86,7 +88,7 @@ record SupportRoutes(
             user, query.topic().orElse(null), query.count("limit", DEFAULT_LIMIT, MAX_LIMIT));
     var found = ReplicaProbe.await(desk.connections(wanted));
     var now = new ConnectionView.Now(System.currentTimeMillis(), System.nanoTime());
-    return ConnectionsView.of(found, it -> ConnectionView.of(it, process, region, now));
+    return ConnectionsView.of(found, it -> ConnectionView.of(it, process, region, now), now);
   }
 
   private UsageView usage(AdminQuery query) throws Refusal {
@@ -111,7 +113,7 @@ record SupportRoutes(
             .resolve(
                 query.text("topic").orElseThrow(() -> Refusal.badRequest("the URL needs ?topic=")));
     var since = query.text("since");
-    return new TopicLookup(desk.topics(), topic)
+    return new TopicLookup(desk.topics(), freshness, topic)
         .read(
             query.count("limit", DEFAULT_EVENTS, MAX_EVENTS),
             since.isEmpty()

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Freshness;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
@@ -12,13 +13,15 @@ import lantern.edge.delivery.HistorySearch;
 import lantern.edge.port.protocol.Refusal;
 
 /** Reads a topic's events for the admin port. It waits, so it runs on a request's own thread. */
-record TopicLookup(Topics topics, Topic topic) {
+record TopicLookup(Topics topics, Freshness freshness, Topic topic) {
   private static final int PAGE_BYTES = 512 * 1024;
   private static final Topics.Asker ASKER = new Topics.Asker(TopicLookup.class, TopicLookup.class);
 
   /** So many events from that time on, or else the last so many. */
   TopicView read(int count, OptionalLong sinceMillis, boolean showsData)
       throws Refusal, ReplicaProbe.Stuck {
+    // Read first, since it vouches only for a head that is read after it.
+    var standing = freshness.of(topic.home());
     Cursor head = head();
     var from =
         new Cursor(head.epoch(), sinceMillis.isPresent() ? 0 : Math.max(0, head.seq() - count));
@@ -44,7 +47,9 @@ record TopicLookup(Topics topics, Topic topic) {
       head = more.head();
     }
     String epoch = head.epoch().renamedFor(topic).toString();
-    return new TopicView(topic.name(), epoch, head.seq(), found.isTruncated(), events);
+    var lag = Reading.Lag.of(topic.home(), standing, System.nanoTime());
+    return new TopicView(
+        topic.name(), epoch, head.seq(), lag.state(), lag.millis(), found.isTruncated(), events);
   }
 
   private Cursor head() throws Refusal, ReplicaProbe.Stuck {

@@ -10,10 +10,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to {@code /v1/topic}: some of a topic's events, the oldest first.
  *
+ * @param state of this process towards the topic's home, as in {@link ReplicaState.Home}
  * @param truncated the event before the first has expired, or was reset
  */
 public record TopicView(
-    String topic, String epoch, long head, boolean truncated, List<Sample> events) {
+    String topic,
+    String epoch,
+    long head,
+    String state,
+    @Nullable Long lagMs,
+    boolean truncated,
+    List<Sample> events) {
   static final int PREVIEW_BYTES = 1000;
 
   /**

@@ -43,6 +43,8 @@ final class UsageCommand implements Callable<Integer> {
         throw new ConfigException("a project is a topic's first two segments, such as lisbon/acme");
       }
     }
+    System.err.println(
+        "lantern: a process counts from its own start, so a restart lowers these sums");
     return inquiry.print(this::ask, UsageCommand::screen, UsageView::unanswered);
   }
 

@@ -59,7 +59,10 @@ final class WhoCommand implements Callable<Integer> {
     boolean isAll = shown.size() == view.connectionCount() + view.endedCount();
     return Stream.concat(
             shown.stream().flatMap(WhoCommand::lines),
-            Stream.of(isAll ? total : total + "; " + shown.size() + " are shown"))
+            Stream.concat(
+                Stream.of(isAll ? total : total + "; " + shown.size() + " are shown"),
+                Stream.ofNullable(view.forgottenUntil())
+                    .map("Connections that ended by %s may not be on record."::formatted)))
         .map(Terminal::oneLine)
         .collect(Collectors.joining("\n"));
   }
@@ -93,6 +96,8 @@ final class WhoCommand implements Callable<Integer> {
   }
 
   private static String line(ConnectionView.Followed it) {
+    String until = it.leftAt() == null ? "" : "; until " + it.leftAt();
+    if (it.roster()) return it.askedAt() + " joined the roster of " + it.topic() + until;
     return "%s %s %s after %s, and was sent up to %s; %s behind, lag %s%s"
         .formatted(
             it.askedAt(),
@@ -102,7 +107,7 @@ final class WhoCommand implements Callable<Integer> {
             it.cursor(),
             it.behind(),
             it.lagMs() == null ? "unknown" : it.lagMs() + " ms",
-            it.leftAt() == null ? "" : "; until " + it.leftAt());
+            until);
   }
 
   private static String line(ConnectionView.Notice it) {

@@ -2,7 +2,9 @@ package lantern.edge.port.records;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.SessionReport;
@@ -14,9 +16,22 @@ import org.jspecify.annotations.Nullable;
  * @param limit of open ones, and again of ended ones
  */
 public record ConnectionQuery(@Nullable String user, @Nullable Topic topic, int limit) {
-  /** Some connections, and how many there were before the limit. */
+  /**
+   * Some connections, and how many there were before the limit.
+   *
+   * @param forgottenNanos more may have ended by then, whose records were dropped for room
+   */
   public record Matches(
-      List<ConnectionRecord> open, int openCount, List<ConnectionRecord> ended, int endedCount) {}
+      List<ConnectionRecord> open,
+      int openCount,
+      List<ConnectionRecord> ended,
+      int endedCount,
+      OptionalLong forgottenNanos) {
+    public Matches forgetting(OptionalLong untilNanos) {
+      var latest = LongStream.concat(forgottenNanos.stream(), untilNanos.stream()).max();
+      return new Matches(open, openCount, ended, endedCount, latest);
+    }
+  }
 
   public boolean wantsUser(@Nullable String name) {
     return user == null || user.equals(name);
@@ -39,7 +54,8 @@ public record ConnectionQuery(@Nullable String user, @Nullable Topic topic, int 
         greatest(open, ConnectionRecord::eventsBehind),
         open.size(),
         greatest(ended, ConnectionRecord::atNanos),
-        ended.size());
+        ended.size(),
+        OptionalLong.empty());
   }
 
   public Matches merge(Matches one, Matches other) {
@@ -47,7 +63,12 @@ public record ConnectionQuery(@Nullable String user, @Nullable Topic topic, int 
         select(
             Stream.of(one.open, one.ended, other.open, other.ended).flatMap(List::stream).toList());
     return new Matches(
-        best.open, one.openCount + other.openCount, best.ended, one.endedCount + other.endedCount);
+            best.open,
+            one.openCount + other.openCount,
+            best.ended,
+            one.endedCount + other.endedCount,
+            one.forgottenNanos)
+        .forgetting(other.forgottenNanos);
   }
 
   private List<ConnectionRecord> greatest(

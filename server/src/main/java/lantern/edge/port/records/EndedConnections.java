@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import lantern.base.topic.Topic;
@@ -19,7 +20,17 @@ public final class EndedConnections {
   /** By their numbers, the oldest first. */
   private final SequencedMap<Long, ConnectionRecord> records = new LinkedHashMap<>();
 
-  private final Map<String, List<Long>> byUser = new HashMap<>();
+  private static final class OfUser {
+    final List<Long> numbers = new ArrayList<>(1);
+
+    /** The end of the last that made room for a later one of the same user. */
+    OptionalLong forgottenNanos = OptionalLong.empty();
+  }
+
+  /** The end of the last that was dropped for the budget. */
+  private OptionalLong forgottenNanos = OptionalLong.empty();
+
+  private final Map<String, OfUser> byUser = new HashMap<>();
   private final long maxBytes;
   private long bytes;
   private long lastNumber;
@@ -39,13 +50,21 @@ public final class EndedConnections {
     records.put(number, ended);
     bytes += ended.heapBytes();
     if (ended.user() instanceof String user) {
-      var own = byUser.computeIfAbsent(user, _ -> new ArrayList<>(1));
-      own.add(number);
+      var own = byUser.computeIfAbsent(user, _ -> new OfUser());
+      own.numbers.add(number);
       // Nor may a few records of a thousand topics each.
       long most = Math.clamp(maxBytes / 8 / ended.heapBytes(), 1, MAX_FOR_EACH_USER);
-      while (own.size() > most) forget(own.getFirst());
+      while (own.numbers.size() > most) own.forgottenNanos = forget(own.numbers.getFirst());
     }
-    while (bytes > maxBytes) forget(records.firstEntry().getKey());
+    while (bytes > maxBytes) forgottenNanos = forget(records.firstEntry().getKey());
+  }
+
+  public ConnectionQuery.Matches select(ConnectionQuery query) {
+    var found = query.select(find(query).toList()).forgetting(forgottenNanos);
+    for (var user : byUser.entrySet()) {
+      if (query.wantsUser(user.getKey())) found = found.forgetting(user.getValue().forgottenNanos);
+    }
+    return found;
   }
 
   public Stream<ConnectionRecord> find(ConnectionQuery query) {
@@ -55,11 +74,14 @@ public final class EndedConnections {
         .filter(it -> query.wants(it.session()));
   }
 
-  private void forget(Long number) {
+  /** Returns when it ended. */
+  private OptionalLong forget(Long number) {
     var ended = requireNonNull(records.remove(number));
     bytes -= ended.heapBytes();
     if (ended.user() instanceof String user) {
-      byUser.computeIfPresent(user, (_, own) -> own.remove(number) && own.isEmpty() ? null : own);
+      byUser.computeIfPresent(
+          user, (_, own) -> own.numbers.remove(number) && own.numbers.isEmpty() ? null : own);
     }
+    return OptionalLong.of(ended.atNanos());
   }
 }

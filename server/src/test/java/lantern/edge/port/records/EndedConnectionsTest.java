@@ -18,12 +18,14 @@ class EndedConnectionsTest {
     for (int i = 0; i < 100_000; i++) end("loop");
     assertEquals(1, count("alice"));
     assertEquals(EndedConnections.MAX_FOR_EACH_USER, count("loop"));
+    assertEquals(List.of(false, true), List.of(mayLackSome("alice"), mayLackSome("loop")));
   }
 
   @Test
   void theOldestGoPastTheBudget() {
     for (int i = 0; i < 100_000; i++) end("u" + i);
     assertEquals(List.of(0L, 1L, 1L), List.of(count("u0"), count("u99000"), count("u99999")));
+    assertTrue(mayLackSome("u0"));
     assertTrue(
         ended.find(new ConnectionQuery(null, null, 1)).mapToLong(ConnectionRecord::heapBytes).sum()
             <= BUDGET_BYTES);
@@ -32,6 +34,10 @@ class EndedConnectionsTest {
   private void end(String user) {
     var session = new SessionReport(false, 0, List.of(), List.of());
     ended.add(new ConnectionRecord(user, null, null, true, 0, 1, session, Ending.DISCONNECTED));
+  }
+
+  private boolean mayLackSome(String user) {
+    return ended.select(new ConnectionQuery(user, null, 1)).forgottenNanos().isPresent();
   }
 
   private long count(String user) {

@@ -1,4 +1,4 @@
-// Wrong answers to support staff that are still open bugs.
+// What support staff are told when a replica does not know the whole story.
 
 import { deepEqual, match, notEqual } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
@@ -34,9 +34,7 @@ async function start(t: TestContext) {
 
 const eventsOn = (page: Page) => page.getByRole('region', { name: 'Events' }).innerText();
 
-test('an event that a user got is not called "not sent" after her replica restarts', {
-  todo: 'known bug console-says-not-sent-after-a-restart',
-}, async (t) => {
+test('an event that a user got is not called "not sent" after her replica restarts', async (t) => {
   const { cluster, lisbon, sydney, alice, store, open } = await start(t);
   const first = new RawSocket(t, lisbon.client, alice, { type: 'subscribe', topic });
   await until('she has subscribed', () => first.all('subscribed').length);
@@ -54,9 +52,24 @@ test('an event that a user got is not called "not sent" after her replica restar
   notEqual(label, 'not sent');
 });
 
-test('a lookup of a topic says that its home is cut off', {
-  todo: 'known bug support-hides-a-cut',
-}, async (t) => {
+test('nor is an earlier connection blamed, if the one that got the event is forgotten', async (t) => {
+  const { cluster, lisbon, sydney, alice, store, open } = await start(t);
+  const subscribe = { type: 'subscribe', topic };
+  const earlier = new RawSocket(t, sydney.client, alice, subscribe, { type: 'unsubscribe', topic });
+  await until('she has left', () => earlier.all('unsubscribed').length);
+  const later = new RawSocket(t, lisbon.client, alice, subscribe);
+  await until('she has subscribed', () => later.all('subscribed').length);
+  await store('one');
+  await until('she has the event', () => later.all('event').length);
+  await cluster.control('stop', lisbon.id);
+  await cluster.restart(lisbon.id);
+
+  const page = await open(`#support?user=alice&topic=${topic}`);
+
+  match(await eventsOn(page), /unknown\s.*left the topic.*whose record is gone/s);
+});
+
+test('a lookup of a topic says that its home is cut off', async (t) => {
   const { cluster, ask, store, open } = await start(t);
   await cluster.control('cut', 'sydney');
   await store('one');
@@ -69,9 +82,7 @@ test('a lookup of a topic says that its home is cut off', {
   match(await eventsOn(page), /the latest is #1|cut off/);
 });
 
-test("a member of a topic's roster is found on that topic", {
-  todo: 'known bug who-misses-a-rooms-members',
-}, async (t) => {
+test("a member of a topic's roster is found on that topic", async (t) => {
   const { sydney, alice, ask } = await start(t);
   const socket = new RawSocket(t, sydney.client, alice, { type: 'join', topic, id: 'tab' });
   await until('she has the roster', () => socket.all('presence').length);
@@ -82,9 +93,7 @@ test("a member of a topic's roster is found on that topic", {
   deepEqual([byTopic.connection_count, byUser.connections[0].topics[0].topic], [1, topic]);
 });
 
-test('a link with "Events from" shows the same events in another time zone', {
-  todo: 'known bug support-link-shifts-with-the-zone',
-}, async (t) => {
+test('a link with "Events from" shows the same events in another time zone', async (t) => {
   const { ask, store, open } = await start(t);
   const minuteAgo = new Date(Date.now() - 60_000).toISOString().slice(0, 16);
   await store('one');

@@ -1,4 +1,4 @@
-// Bugs of the console's overview that are still open.
+// The console's overview while replicas are paused or killed.
 
 import { deepEqual, match } from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
@@ -15,9 +15,7 @@ import { tokenOf } from './people.ts';
 
 const TWO_REGIONS = ['--regions', 'lisbon,sydney', '--replicas', '1'];
 
-test('seven consoles on one replica all get a view while another is paused', {
-  todo: 'known bug paused-replica-crowds-out-consoles',
-}, async (t) => {
+test('seven consoles on one replica all get a view while another is paused', async (t) => {
   const cluster = await Cluster.start(...TWO_REGIONS);
   t.after(() => cluster.stop());
   await cluster.control('pause', 'sydney-1');
@@ -54,9 +52,7 @@ function viewOfSydney(...standings: HomeState[]): ClusterView {
   return { regions: [{ region: 'sydney', replicas, gateways: [] }], bottlenecks: [], problems: [] };
 }
 
-test('one replica that wakes from a pause raises no alarm about its region', {
-  todo: 'known bug console-blames-a-region-for-one-replica',
-}, () => {
+test('one replica that wakes from a pause raises no alarm about its region', () => {
   const timeline = new Timeline();
   timeline.add(viewOfSydney('live', 'live', 'live'), 0, []);
 
@@ -68,9 +64,7 @@ test('one replica that wakes from a pause raises no alarm about its region', {
   );
 });
 
-test('the demo board is no longer "refused" once it works again', {
-  todo: 'known bug demo-board-stays-refused',
-}, async (t) => {
+test('the demo board is no longer "refused" once it works again', async (t) => {
   const cluster = await Cluster.start(...TWO_REGIONS, '--auth');
   t.after(() => cluster.stop());
   const all = ['*'];
