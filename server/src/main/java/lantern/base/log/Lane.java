@@ -283,8 +283,10 @@ public final class Lane {
   /**
    * Takes word that another replica has trimmed its log through a position, so that damage there
    * cannot be repaired. Returns whether the lane was dropped.
+   *
+   * @param isBetterCopy that replica is a neighbour, whose copy is whole and has all the rest
    */
-  public boolean doWithout(long trimmedThrough) {
+  public boolean doWithout(long trimmedThrough, boolean isBetterCopy) {
     long damaged = log.damagedPosition().orElse(Long.MAX_VALUE);
     if (damaged > trimmedThrough) return false;
     if (log.afterGap() > 0) {
@@ -296,6 +298,12 @@ public final class Lane {
     }
     if (index.appliedThrough() < damaged && log.isUnread(damaged)) {
       unreadPosition = damaged;
+    } else if (index.appliedThrough() < damaged && isVoter() && !isBetterCopy) {
+      // The other voters may share the damage, and another region cannot refill a home.
+      long first = (index.canDoWithoutAllBefore(trimmedThrough + 1) ? trimmedThrough : damaged) + 1;
+      boolean hasExpired = trimmedThrough <= committed().expiredThrough();
+      if (hasExpired && index.canDoWithoutAllBefore(first)) giveUpAllBefore(first);
+      return false;
     } else if (index.appliedThrough() < damaged) {
       drop("entries that it has yet to apply are damaged here, and trimmed elsewhere");
       return true;
@@ -311,7 +319,10 @@ public final class Lane {
    * lies before it, or before the end of {@linkplain LaneLog#afterGap the gap} if that is earlier.
    */
   public void giveUpGapBefore(long position) {
-    long first = Math.min(position, log.afterGap());
+    giveUpAllBefore(Math.min(position, log.afterGap()));
+  }
+
+  private void giveUpAllBefore(long first) {
     if (first == 0 || first > log.committedThrough() || !applying.isEmpty()) return;
     if (!index.skipLostStart(first)) return;
     if (first - 1 > committed().expiredThrough()) {

@@ -1,5 +1,6 @@
 package lantern.storage.index;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +39,8 @@ final class Applier implements AutoCloseable {
   /** As found on opening. See {@link FoundIndex#unreadableThrough}. */
   private long unreadableThrough;
 
+  private boolean startsAsCopied;
+
   /** Watchers that have yet to hear of a new history. Each entry tries them again. */
   private List<Watchers> untold = new ArrayList<>();
 
@@ -56,9 +59,10 @@ final class Applier implements AutoCloseable {
    *
    * @param dictionaryPosition of the entry that carries the newest dictionary that was named, or 0
    */
-  void resume(History restored, long dictionaryPosition) {
+  void resume(History restored, long dictionaryPosition) throws IOException {
     long committed = laneFiles.log().committedThrough();
     unreadableThrough = FoundIndex.unreadableThrough(laneFiles);
+    startsAsCopied = CopiedStart.isWhereTheLogStarts(laneFiles);
     if (restored.wholeAtPosition() > committed) checksStartOnceWhole = restored;
     else FoundIndex.entryAt(laneFiles, committed).ifPresent(last -> checkStart(restored, last));
     fed = restored;
@@ -138,7 +142,7 @@ final class Applier implements AutoCloseable {
   private void checkStart(History target, Entry newest) {
     checksStartOnceWhole = null;
     if (unreadableThrough <= target.expiredThrough(newest)) return;
-    if (!laneFiles.log().isOnlyVoter()) {
+    if (!laneFiles.log().isOnlyVoter() && !startsAsCopied) {
       LOG.log(System.Logger.Level.WARNING, "The start of {0} is missing here", laneFiles.lane());
       target.lacksItsStart = true;
     } else {

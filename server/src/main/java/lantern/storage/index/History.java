@@ -62,6 +62,9 @@ final class History implements AutoCloseable {
   /** See {@link lantern.base.log.LaneIndex#lacksItsStart}. Set only before it first serves. */
   volatile boolean lacksItsStart;
 
+  /** See {@link CopiedStart}. It is 0 unless this process installed such a snapshot. */
+  volatile long copiedFrom;
+
   /** The core thread hears of expiry, and the background thread stores that before it counts. */
   volatile HeardExpiry unstoredExpiry = HeardExpiry.NONE;
 

@@ -132,6 +132,7 @@ final class IndexFlusher {
     for (var file : laneFiles.folder().list()) {
       if (!file.endsWith(HeadsFile.SUFFIX)) laneFiles.folder().delete(file);
     }
+    if (history.copiedFrom > 1) CopiedStart.store(laneFiles, history.copiedFrom);
     kept = history;
     saved = null;
     olderRemovals = newerRemovals = 0;

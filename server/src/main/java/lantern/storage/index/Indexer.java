@@ -471,6 +471,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     var imported = laneFiles.newHistory(copy.heads(), firstPosition - 1);
     imported.expect(copy.mark());
     imported.notWholeBefore(wholeAtPosition);
+    if (!laneFiles.isHome()) imported.copiedFrom = firstPosition;
     replace(imported);
     shared.background.execute(this::tick);
   }

@@ -1,5 +1,6 @@
 package lantern.sim.history;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Lane;
+import lantern.base.log.LaneLog;
 import lantern.base.topic.Cursor;
 import lantern.node.replica.Controls.Change;
 import lantern.sim.Auditor;
@@ -91,6 +93,79 @@ class SharedFlawTest {
             assertTrue(
                 laneOn(it).log().firstPosition() <= laneOn(it).committed().expiredThrough() + 1));
     Auditor.readEverything(world);
+  }
+
+  @Test
+  void aStartThatNeighboursHaveOfferedIsAwaitedThroughACut() {
+    begin(3);
+    var flawed = home.getLast();
+    loseTheStart(flawed);
+    flawed.start();
+    world.runUntil("it has an offer", () -> laneOn(flawed).awaitsRefill());
+    // With no majority it is not refilled, so it has the time to ask both neighbours.
+    var resumes = home.subList(0, 2).stream().map(Machine::hangDisk).toList();
+    Runnable mend = world.runFor(ofSeconds(3)).isolate(List.of(flawed));
+    resumes.forEach(Runnable::run);
+
+    world.runFor(ofSeconds(20));
+    mend.run();
+
+    assertGoesOnInItsEpoch();
+    assertFalse(laneOn(flawed).index().hasGivenUpItsStart());
+    Auditor.readEverything(world);
+  }
+
+  @Test
+  void anotherRegionServesAShortLogThroughARestartInACut() {
+    begin(3, 3);
+    var far = world.in(1);
+    far.forEach(Machine::wipe);
+    home.forEach(this::loseTheStart);
+    world.judge.historyIsLost = true;
+    world.settle().runFor(ofSeconds(3)).isolate(home);
+
+    far.forEach(it -> it.kill().start());
+    world.runFor(ofSeconds(5));
+
+    for (var machine : far) {
+      assertEquals(0, laneOn(machine).drops());
+      assertTrue(laneOn(machine).index().isWhole());
+      assertTrue(laneOn(machine).index().lastSeq(world.topics.getFirst()) >= last.seq());
+    }
+  }
+
+  @Test
+  void butFetchesAStartThatOnlyItHasLost() {
+    begin(3, 1);
+    var far = world.in(1).getFirst().wipe();
+    world.judge.excuseLoss(far.region);
+    world.settle();
+    write(70);
+
+    loseTheStart(far);
+
+    Auditor.readEverything(world.settle());
+    assertFalse(laneOn(far).index().hasGivenUpItsStart());
+  }
+
+  @Test
+  void anOnlyVoterPassesOverExpiredDamageThatAnotherRegionHasTrimmed() {
+    begin(1, 1);
+
+    damageWhatHasExpired();
+
+    assertGoesOnInItsEpoch();
+    Auditor.readEverything(world.settle());
+  }
+
+  @Test
+  void soDoVotersThatShareIt() {
+    begin(3, 1);
+
+    damageWhatHasExpired();
+
+    assertGoesOnInItsEpoch();
+    Auditor.readEverything(world.settle());
   }
 
   @Test
@@ -207,6 +282,27 @@ class SharedFlawTest {
     var segments = LostStartTest.segmentsOn(machine.kill());
     segments.subList(0, segments.size() - 3).forEach(machine.disk.volume::unlink);
     machine.wasHarmed = true;
+  }
+
+  /** Spoils the newest entry that the other region can trim, which a restart applies again. */
+  private void damageWhatHasExpired() {
+    var far = laneOn(world.in(1).getFirst());
+    far.trimExpired(Long.MAX_VALUE);
+    long position = far.log().firstPosition() - 1;
+    var log = laneOn(home.getFirst()).log();
+    world.runUntil("it is read", () -> log.read(position, 0) instanceof LaneLog.Read.Entries);
+    byte[] entry = ((LaneLog.Read.Entries) log.read(position, 0)).entries().getFirst().bytes();
+    for (var machine : home) {
+      var volume = machine.kill().disk.volume;
+      for (String segment : LostStartTest.segmentsOn(machine)) {
+        byte[] bytes = volume.bytesOf(segment);
+        int at = new String(bytes, ISO_8859_1).indexOf(new String(entry, ISO_8859_1));
+        if (at < 0) continue;
+        bytes[at + entry.length / 2] ^= 1;
+        volume.replace(segment, bytes);
+      }
+      machine.wasHarmed = true;
+    }
   }
 
   /** Both checkpoints of each backup are later than its log. */

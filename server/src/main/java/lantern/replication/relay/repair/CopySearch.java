@@ -42,9 +42,13 @@ final class CopySearch {
 
   private long bestPosition;
 
+  /** Where the log ended when it was last seen without damage. */
+  private long undamagedEnd;
+
   CopySearch(RelayContext context, Lane lane) {
     this.context = context;
     this.lane = lane;
+    this.undamagedEnd = lane.log().last().position();
   }
 
   boolean isQuestionDue(long nowNanos) {
@@ -69,7 +73,15 @@ final class CopySearch {
     }
   }
 
+  /** Whether a neighbour's copy is whole, and has all that this one had before its damage. */
+  boolean canReplaceDamage(ReplicaId neighbour) {
+    return peers().get(neighbour) instanceof Peer peer
+        && !peer.status().isRefilling()
+        && peer.status().mark().position() >= undamagedEnd;
+  }
+
   void tick(long nowNanos) {
+    if (lane.log().damagedPosition().isEmpty()) undamagedEnd = lane.log().last().position();
     boolean hasWholeCopy = seekWholeCopy(nowNanos);
     boolean hasStart = seekStart(nowNanos);
     lane.noteBetterCopy(hasWholeCopy || hasStart);
@@ -102,22 +114,28 @@ final class CopySearch {
     if (!lane.index().lacksItsStart()) return false;
     boolean isOffered = nowNanos < offeredUntilNanos;
     var neighbours = context.topology().neighbours(context.self());
-    boolean haveEnoughAnswered =
-        lacks.keySet().containsAll(neighbours)
-            || (!context.home().wantsCatchUp(lane.id()) && haveMostVotersAnswered());
-    inVain.note(!isOffered && haveEnoughAnswered, nowNanos);
+    boolean isHopeless =
+        neighbours.stream().allMatch(this::cannotHelp)
+            || (!context.home().wantsCatchUp(lane.id()) && areMostVotersOfNoHelp());
+    inVain.note(!isOffered && isHopeless, nowNanos);
     boolean doAllLack = neighbours.stream().allMatch(id -> lacks.getOrDefault(id, false));
     if (doAllLack || inVain.hasLasted(PATIENCE_NANOS, nowNanos)) lane.giveUpItsStart();
     return isOffered && !doAllLack;
   }
 
-  private boolean haveMostVotersAnswered() {
+  /** One that has the start and falls silent may only be cut off. */
+  private boolean cannotHelp(ReplicaId id) {
+    if (!(lacks.get(id) instanceof Boolean lacksIt)) return false;
+    return lacksIt || (peers().get(id) instanceof Peer peer && peer.status().isRefilling());
+  }
+
+  private boolean areMostVotersOfNoHelp() {
     var voters =
         context.topology().replicas(context.region()).stream()
             .filter(context.home()::isVoter)
             .toList();
     long answered =
-        voters.stream().filter(id -> id.equals(context.self()) || lacks.containsKey(id)).count();
+        voters.stream().filter(id -> id.equals(context.self()) || cannotHelp(id)).count();
     return 2 * answered > voters.size();
   }
 

@@ -119,7 +119,10 @@ public final class DamageRepair {
       return;
     }
     if (isOurs()) gap.noteLack(from.peer(), fetched.position(), nowNanos);
-    if (isOurs() && localLane.lane().doWithout(fetched.position())) localLane.timeline().clear();
+    boolean isBetterCopy = localLane.isHome() && copy.canReplaceDamage(from.peer());
+    if (isOurs() && localLane.lane().doWithout(fetched.position(), isBetterCopy)) {
+      localLane.timeline().clear();
+    }
     if (log.damagedPosition().equals(damaged)) from.close();
   }
 
