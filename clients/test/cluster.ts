@@ -70,10 +70,7 @@ export class Cluster {
 
   /** A code block of the docs, named after its language, with this cluster's addresses put in. */
   example(page: string, name: string): string {
-    const text = readFileSync(join(ROOT, 'docs', page), 'utf8');
-    const code = new RegExp(`^\`\`\`\\w+ ${name}\n(.*?)^\`\`\``, 'ms').exec(text)?.[1];
-    if (!code) throw new Error(`docs/${page} has no example named ${name}`);
-    return code.replace(/127\.0\.0\.1:8([15])0(\d)/g, (_, hundreds, number) => {
+    return docsExample(page, name).replace(/127\.0\.0\.1:8([15])0(\d)/g, (_, hundreds, number) => {
       const addresses = this.addresses(hundreds === '1' ? 'lisbon' : 'sydney');
       return new URL(addresses[(number - 1) % addresses.length] as string).host;
     });
@@ -83,6 +80,14 @@ export class Cluster {
     await end(this.dev);
     rmSync(this.folder, { recursive: true });
   }
+}
+
+/** A code block of the docs, named after its language. */
+export function docsExample(page: string, name: string): string {
+  const text = readFileSync(join(ROOT, 'docs', page), 'utf8');
+  const code = new RegExp(`^\`\`\`\\w+ ${name}\n(.*?)^\`\`\``, 'ms').exec(text)?.[1];
+  if (!code) throw new Error(`docs/${page} has no example named ${name}`);
+  return code;
 }
 
 export function signToken(secret: string, lifeSeconds: number, claims: object): string {

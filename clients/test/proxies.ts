@@ -28,8 +28,9 @@ export async function startProxy(
   const name = program === 'nginx' ? 'nginx.conf' : 'haproxy.cfg';
   let config = readFileSync(join(ROOT, 'deploy/proxies', name), 'utf8')
     .replace(/^ *server .*:808(\d)\b.*\n/gm, (line, index) => (replicas[index] ? line : ''))
-    .replace(/\b(808|940)(\d)\b/g, (_, kind, index) => {
-      return new URL(replicas[index]?.[kind === '808' ? 'client' : 'admin'] ?? '').port;
+    .replace(/(127\.0\.0\.1:808|\b940)(\d)\b/g, (_, kind, index) => {
+      const { client = '', admin = '' } = replicas[index] ?? {};
+      return kind === '940' ? new URL(admin).port : new URL(client).host;
     })
     .replace(/:?8443/, `127.0.0.1:${port}`)
     .replaceAll(':8444', `:${await freePort()}`)

@@ -17,8 +17,10 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import lantern.base.config.Config.KeyFile;
 import lantern.base.config.ConfigException;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -42,6 +44,7 @@ public final class Authority {
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(3650);
   private static final Duration CERTIFICATE_LIFE = Duration.ofDays(365);
   private static final Duration CLOCK_SKEW = Duration.ofHours(1);
+  private static final String NAME_PREFIX = "CN=Lantern authority ";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** A certificate and its private key, as PEM. */
@@ -52,24 +55,37 @@ public final class Authority {
     }
   }
 
+  /**
+   * A certificate from this cluster's authority.
+   *
+   * @param isCurrent false if that authority has since been replaced
+   */
+  public record Known(List<String> hosts, boolean isCurrent) {}
+
+  private final List<X509Certificate> trusted;
   private final X509Certificate certificate;
   private final PrivateKey key;
 
-  /** Signs as the first certificate in the file. */
+  /** Signs as the certificate in the file whose key that is. */
   public Authority(KeyFile cert, KeyFile key) {
     this(KeyBytes.read(cert), KeyBytes.read(key));
   }
 
   Authority(KeyBytes cert, KeyBytes key) {
-    this.certificate = cert.certificates().getFirst();
+    PrivateKey signer = key.privateKey();
+    this.trusted = cert.certificates();
+    this.certificate =
+        trusted.stream()
+            .filter(one -> KeyBytes.isPair(signer, one.getPublicKey()))
+            .findFirst()
+            .orElseThrow(() -> key.mistake("is not the EC or RSA key of any authority in " + cert));
     this.key = key.privateKeyOf(certificate);
   }
 
-  /** For a client that trusts the authorities in this file and no others. */
+  /** For a client that trusts the authorities in this file, as it changes, and no others. */
   public static SSLContext trusting(KeyFile file) throws GeneralSecurityException, IOException {
-    var trust = CertificateChains.trusting(KeyBytes.read(file).certificates());
     var context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
+    context.init(null, new TrustManager[] {new TrustedFile(file)}, null);
     return context;
   }
 
@@ -81,18 +97,18 @@ public final class Authority {
   /** A key for {@code admin_key}, with its public half in place of a certificate. */
   public static Issued newAdminKey() throws GeneralSecurityException, IOException {
     KeyPair pair = newKeyPair();
-    return new Issued(pem(pair.getPublic()), pem(new JcaPKCS8Generator(pair.getPrivate(), null)));
+    return new Issued(pem(pair.getPublic()), privatePem(pair));
   }
 
   public static Issued create() throws GeneralSecurityException, IOException {
     KeyPair pair = newKeyPair();
     // A name of its own, so that a file can hold the old and the new authority during a rotation.
-    var name = new X500Name("CN=Lantern authority " + randomHex(4));
+    var name = new X500Name(NAME_PREFIX + randomHex(4));
     var builder =
         builder(name, name, pair.getPublic(), AUTHORITY_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    return sign(builder, pair.getPrivate(), pair);
+    return new Issued(sign(builder, pair.getPrivate()), privatePem(pair));
   }
 
   /**
@@ -106,29 +122,58 @@ public final class Authority {
 
   /** Suits a client port on these hosts, and no peer accepts it. */
   public Issued issueForBrowsers(List<String> hosts) throws GeneralSecurityException, IOException {
-    var names = Stream.concat(hosts.stream(), Stream.of(PeerTls.CLIENT_NAME)).toList();
-    return issue(names, KeyPurposeId.id_kp_serverAuth);
+    return issue(withProxiesName(hosts), KeyPurposeId.id_kp_serverAuth);
   }
 
-  /** Whether those files are a pair, whose certificate this authority signed. */
-  public boolean hasIssued(KeyFile cert, KeyFile key) {
+  /** The same for the key of the certificate in that file, so that only that file changes. */
+  public String reissueForBrowsers(KeyFile cert, List<String> hosts)
+      throws GeneralSecurityException, IOException {
+    PublicKey subject = KeyBytes.read(cert).certificates().getFirst().getPublicKey();
+    return certify(subject, withProxiesName(hosts), KeyPurposeId.id_kp_serverAuth);
+  }
+
+  /**
+   * Empty unless those files are a pair, whose certificate was signed by this authority, or by
+   * another from {@link #create} that is in its file or in {@code formerFile}.
+   */
+  public Optional<Known> recognize(KeyFile cert, KeyFile key, KeyFile formerFile) {
     try {
       X509Certificate issued = KeyBytes.read(cert).certificates().getFirst();
-      issued.verify(certificate.getPublicKey());
       KeyBytes.read(key).privateKeyOf(issued);
-      return true;
-    } catch (GeneralSecurityException | ConfigException notSo) {
-      return false;
+      boolean isCurrent = CertificateChains.hasSigned(certificate, issued);
+      var former = Stream.of(formerFile).flatMap(it -> KeyBytes.read(it).certificates().stream());
+      boolean isKnown =
+          isCurrent
+              || (isFromInit(issued)
+                  && Stream.concat(trusted.stream(), former)
+                      .anyMatch(it -> CertificateChains.hasSigned(it, issued)));
+      return isKnown ? Optional.of(new Known(HostNames.in(issued), isCurrent)) : Optional.empty();
+    } catch (ConfigException notSo) {
+      return Optional.empty();
     }
+  }
+
+  /** Whether its issuer has the kind of name that {@link #create} gives. */
+  static boolean isFromInit(X509Certificate certificate) {
+    return certificate.getIssuerX500Principal().getName().startsWith(NAME_PREFIX);
+  }
+
+  private static List<String> withProxiesName(List<String> hosts) {
+    return Stream.concat(hosts.stream(), Stream.of(PeerTls.CLIENT_NAME)).toList();
   }
 
   Issued issue(List<String> names, KeyPurposeId... purposes)
       throws GeneralSecurityException, IOException {
     KeyPair pair = newKeyPair();
+    return new Issued(certify(pair.getPublic(), names, purposes), privatePem(pair));
+  }
+
+  private String certify(PublicKey subject, List<String> names, KeyPurposeId... purposes)
+      throws GeneralSecurityException, IOException {
     var issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
     var alternatives = names.stream().distinct().map(Authority::name).toArray(GeneralName[]::new);
     var builder =
-        builder(issuer, new X500Name("CN=" + names.getFirst()), pair.getPublic(), CERTIFICATE_LIFE)
+        builder(issuer, new X500Name("CN=" + names.getFirst()), subject, CERTIFICATE_LIFE)
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternatives))
@@ -137,7 +182,7 @@ public final class Authority {
                 false,
                 new JcaX509ExtensionUtils()
                     .createAuthorityKeyIdentifier(certificate.getPublicKey()));
-    return sign(builder, key, pair);
+    return sign(builder, key);
   }
 
   private static GeneralName name(String name) {
@@ -159,16 +204,19 @@ public final class Authority {
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
-  private static Issued sign(X509v3CertificateBuilder builder, PrivateKey signer, KeyPair subject)
+  private static String sign(X509v3CertificateBuilder builder, PrivateKey signer)
       throws GeneralSecurityException, IOException {
     try {
       var signature =
           new JcaContentSignerBuilder(KeyBytes.signatureAlgorithm(signer)).build(signer);
-      return new Issued(
-          pem(builder.build(signature)), pem(new JcaPKCS8Generator(subject.getPrivate(), null)));
+      return pem(builder.build(signature));
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }
+  }
+
+  private static String privatePem(KeyPair pair) throws IOException {
+    return pem(new JcaPKCS8Generator(pair.getPrivate(), null));
   }
 
   private static String pem(Object block) throws IOException {

@@ -63,7 +63,7 @@ final class CertificateChains {
   static boolean suitsPeers(X509Certificate certificate) {
     try {
       var names = certificate.getSubjectAlternativeNames();
-      var forBrowsers = List.of(CertifiedPeers.DNS_NAME, PeerTls.CLIENT_NAME);
+      var forBrowsers = List.of(HostNames.DNS_NAME, PeerTls.CLIENT_NAME);
       return allows(certificate, CLIENT_AUTH) && (names == null || !names.contains(forBrowsers));
     } catch (CertificateException damaged) {
       return false;
@@ -108,7 +108,7 @@ final class CertificateChains {
     return chain;
   }
 
-  private static boolean hasSigned(X509Certificate issuer, X509Certificate certificate) {
+  static boolean hasSigned(X509Certificate issuer, X509Certificate certificate) {
     try {
       certificate.verify(issuer.getPublicKey());
       return true;

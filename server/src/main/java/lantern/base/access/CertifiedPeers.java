@@ -1,13 +1,14 @@
 package lantern.base.access;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
+import static lantern.base.access.HostNames.DNS_NAME;
+import static lantern.base.access.HostNames.IP_ADDRESS;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,6 @@ import lantern.base.config.Config;
 
 /** Matches certificates to replicas by their subject alternative names, as RFC 9525 does. */
 final class CertifiedPeers implements PeerTls {
-  static final int DNS_NAME = 2;
-  private static final int IP_ADDRESS = 7;
-
   private final Supplier<TlsContexts.ForPeers> contexts;
   private volatile Map<ReplicaId, String> peerHosts = Map.of();
 
@@ -118,18 +116,9 @@ final class CertifiedPeers implements PeerTls {
     byte[] hostAddress = NetUtil.createByteArrayFromIpAddressString(host);
     return switch ((Integer) kindAndName.getFirst()) {
       case DNS_NAME ->
-          name.equalsIgnoreCase(id.name()) || (hostAddress == null && covers(name, host));
-      case IP_ADDRESS ->
-          hostAddress != null
-              && Arrays.equals(hostAddress, NetUtil.createByteArrayFromIpAddressString(name));
+          name.equalsIgnoreCase(id.name()) || (hostAddress == null && HostNames.covers(name, host));
+      case IP_ADDRESS -> hostAddress != null && HostNames.isAddress(name, hostAddress);
       default -> false;
     };
-  }
-
-  /** A wildcard stands for exactly the first label. */
-  private static boolean covers(String name, String host) {
-    int dot = host.indexOf('.');
-    return name.equalsIgnoreCase(host)
-        || (dot > 0 && name.equalsIgnoreCase("*" + host.substring(dot)));
   }
 }

@@ -100,7 +100,7 @@ record KeyBytes(KeyFile file, String latin1) {
     return key instanceof RSAKey ? "SHA256withRSA" : "SHA256withECDSA";
   }
 
-  private static boolean isPair(PrivateKey key, PublicKey publicKey) {
+  static boolean isPair(PrivateKey key, PublicKey publicKey) {
     try {
       var signature = Signature.getInstance(signatureAlgorithm(key));
       signature.initSign(key);

@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.base.config.Config.Identity;
@@ -21,12 +22,18 @@ import lantern.base.config.Config.TokenKeys;
 
 /** A replica's keys and certificates, kept up to date with their files. Safe on any thread. */
 public final class Security implements AutoCloseable {
+  /** Begins a trouble with the certificate that is in use. */
+  public static final String CLIENTS_REFUSE = "clients would refuse its client_tls certificate: ";
+
   private static final Duration REFRESH_EVERY = Duration.ofSeconds(1);
 
   private final List<KeySource<?>> sources = new ArrayList<>();
   private final Map<String, Supplier<Instant>> expiries = new TreeMap<>();
   private final Access access;
-  private final Optional<Supplier<SslContext>> clientTls;
+  private final Clock clock;
+  private final Optional<String> clientHost;
+  private final Optional<KeySource<TlsContexts.ForClients>> clientKeys;
+  private final Optional<KeySource<TlsContexts.ForPeers>> peerKeys;
   private final Optional<PeerTls> peerTls;
   private volatile List<Config.Replica> replicas;
 
@@ -36,9 +43,16 @@ public final class Security implements AutoCloseable {
 
   Security(Config config, Optional<ReplicaId> self, Clock clock) {
     access = config.auth().<Access>map(auth -> tokens(auth, clock)).orElse(Access.OFF);
-    clientTls = config.clientTls().map(this::followClientTls);
+    this.clock = clock;
+    clientHost =
+        config.replicas().stream()
+            .filter(replica -> self.equals(Optional.of(replica.id())))
+            .map(replica -> replica.client().getHostString())
+            .findFirst();
+    clientKeys = config.clientTls().map(this::followClientTls);
     replicas = config.replicas();
-    peerTls = config.peerTls().map(tls -> followPeerTls(tls, self));
+    peerKeys = config.peerTls().map(tls -> followPeerTls(tls, self));
+    peerTls = peerKeys.map(keys -> new CertifiedPeers(keys::get, replicas));
   }
 
   /** Throws {@link lantern.base.config.ConfigException} if a key file is missing or wrong. */
@@ -73,7 +87,7 @@ public final class Security implements AutoCloseable {
 
   /** Ask the supplier again for each connection. */
   public Optional<Supplier<SslContext>> clientTls() {
-    return clientTls;
+    return clientKeys.map(keys -> () -> keys.get().accepting());
   }
 
   public Optional<PeerTls> peerTls() {
@@ -85,9 +99,17 @@ public final class Security implements AutoCloseable {
     return sources.stream().allMatch(KeySource::hasKeys);
   }
 
-  /** Why new keys could not be taken up. The last good ones stay in use. */
+  /** Why new keys could not replace the last good ones, and why clients would refuse these. */
   public List<String> troubles() {
-    return sources.stream().flatMap(source -> source.trouble().stream()).toList();
+    var unloaded = sources.stream().flatMap(source -> source.trouble().stream());
+    return Stream.concat(unloaded, clientsDoubt().stream()).toList();
+  }
+
+  private Optional<String> clientsDoubt() {
+    var authorities = peerKeys.map(keys -> keys.get().authorities()).orElse(List.of());
+    return clientKeys
+        .flatMap(it -> ClientDoubts.about(it.get().own(), clientHost, authorities, clock.instant()))
+        .map(CLIENTS_REFUSE::concat);
   }
 
   /** When the certificates now in use run out, by setting. */
@@ -122,17 +144,17 @@ public final class Security implements AutoCloseable {
         });
   }
 
-  private Supplier<SslContext> followClientTls(Identity identity) {
+  private KeySource<TlsContexts.ForClients> followClientTls(Identity identity) {
     var files =
         follow(
             new KeyFiles<>(
                 List.of(identity.cert(), identity.key()),
                 read -> TlsContexts.forClients(read.get(0), read.get(1))));
     expiries.put("client_tls", () -> files.get().expiry());
-    return () -> files.get().accepting();
+    return files;
   }
 
-  private PeerTls followPeerTls(MutualTls tls, Optional<ReplicaId> self) {
+  private KeySource<TlsContexts.ForPeers> followPeerTls(MutualTls tls, Optional<ReplicaId> self) {
     var files =
         follow(
             new KeyFiles<>(
@@ -143,7 +165,7 @@ public final class Security implements AutoCloseable {
                   CertifiedPeers.requireNamed(read.get(1), self, replicas);
                 }));
     expiries.put("peer_tls", () -> files.get().expiry());
-    return new CertifiedPeers(files::get, replicas);
+    return files;
   }
 
   private <T> KeySource<T> follow(KeySource<T> source) {

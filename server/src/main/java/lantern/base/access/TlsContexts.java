@@ -15,9 +15,13 @@ import javax.net.ssl.SSLException;
 
 /** Builds BoringSSL contexts from PEM files. */
 final class TlsContexts {
-  record ForClients(SslContext accepting, Instant expiry) {}
+  record ForClients(SslContext accepting, X509Certificate own, Instant expiry) {}
 
-  record ForPeers(SslContext accepting, SslContext dialling, Instant expiry) {}
+  record ForPeers(
+      SslContext accepting,
+      SslContext dialling,
+      List<X509Certificate> authorities,
+      Instant expiry) {}
 
   private TlsContexts() {}
 
@@ -30,7 +34,7 @@ final class TlsContexts {
             .option(
                 OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
                 OpenSslCertificateCompressionConfig.newBuilder().build());
-    return new ForClients(build(accepting, cert), expiry(chain));
+    return new ForClients(build(accepting, cert), chain.getFirst(), expiry(chain));
   }
 
   static ForPeers forPeers(KeyBytes ca, KeyBytes cert, KeyBytes key) {
@@ -46,6 +50,7 @@ final class TlsContexts {
     return new ForPeers(
         build(accepting.trustManager(authorities).protocols("TLSv1.3"), cert),
         build(dialling.trustManager(authorities).protocols("TLSv1.3"), cert),
+        authorities,
         expiry(chain));
   }
 

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import lantern.base.access.Security;
 import lantern.base.cluster.Layout;
 import lantern.base.config.LiveConfig;
 import lantern.base.meter.Refusals;
@@ -330,7 +331,7 @@ final class Diagnosis {
     note(
         state,
         (room.equals("full") ? "the disk is full" : "the disk is nearly full")
-            + ", so publishes may be refused; free some space, or shorten retention");
+            + ", so publishes may be refused; free some space, or shorten retention and run `lantern config apply`");
   }
 
   /** A guard on the data volume is only a note, since a machine may have no other disk. */
@@ -394,14 +395,18 @@ final class Diagnosis {
   private static Stream<String> keys(
       List<String> troubles, Map<String, Long> expiries, Instant now) {
     return Stream.concat(
-        troubles.stream()
-            .map(it -> it.startsWith(LiveConfig.REFUSES) ? it : "cannot load new keys: " + it),
+        troubles.stream().map(Diagnosis::describeKeyTrouble),
         expiries.entrySet().stream()
             .filter(it -> it.getValue() <= now.plus(CERTIFICATE_NOTICE).getEpochSecond())
             .map(
                 it ->
                     "the %s certificate is good only until %s; replace its files"
                         .formatted(it.getKey(), Instant.ofEpochSecond(it.getValue()))));
+  }
+
+  private static String describeKeyTrouble(String it) {
+    boolean isWhole = it.startsWith(LiveConfig.REFUSES) || it.startsWith(Security.CLIENTS_REFUSE);
+    return isWhole ? it : "cannot load new keys: " + it;
   }
 
   private void checkGateways(ReplicaState state) {

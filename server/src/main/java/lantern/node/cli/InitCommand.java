@@ -1,13 +1,11 @@
 package lantern.node.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.SYNC;
+import static lantern.node.cli.SecretFiles.lacksPair;
+import static lantern.node.cli.SecretFiles.write;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +38,9 @@ import picocli.CommandLine.Parameters;
 final class InitCommand implements Callable<Void> {
   private static final String CONFIG = "lantern.yaml";
   private static final String GATEWAY_FOLDER = "gateway";
+
+  /** Outlasts the gateways' client certificate, which is deleted to be renewed. */
+  private static final String GATEWAY_HOSTS = "gateway-hosts.txt";
 
   @Parameters(paramLabel = "DIR", description = "The folder to write to.")
   private Path dir = Path.of("");
@@ -85,13 +86,14 @@ final class InitCommand implements Callable<Void> {
         new Authority(
             new KeyFile(dir.resolve("ca.pem"), "the authority"),
             new KeyFile(dir.resolve("ca.key"), "the authority"));
+    fillGatewayFolder(config, authority);
     List<KeyFolder> folders = folders(config);
     for (KeyFolder folder : folders) {
       copyTokenKeys(config, folder.name());
       if (adminKey.isPresent()) copyIfOurs(adminKey.get().privateHalf(), folder.name());
-      fillFolder(folder.name(), folder.peerName(), folder.clientHosts(), false, authority);
+      new ClientPair(dir.resolve(folder.name()), authority).bringUpToDate(folder.clientHosts());
+      fillFolder(folder.name(), folder.peerName(), authority);
     }
-    fillGatewayFolder(config, authority);
     if (folders.getFirst().isForPods()) explainPods(folders.getFirst());
     else explainMachines(config);
     return null;
@@ -182,9 +184,28 @@ final class InitCommand implements Callable<Void> {
     if (folders(config).stream().anyMatch(one -> one.name().equals(GATEWAY_FOLDER))) {
       throw new ConfigException("a replica named gateway has the gateways' folder; rename it");
     }
-    var hosts = gatewayHosts.isEmpty() ? List.of("localhost", "127.0.0.1") : gatewayHosts;
+    var pair = new ClientPair(dir.resolve(GATEWAY_FOLDER), authority);
+    var hosts = gatewayHosts.isEmpty() ? formerGatewayHosts(pair) : gatewayHosts;
+    if (gatewayHosts.isEmpty()) pair.bringUpToDate(hosts);
+    else pair.replace(hosts);
+    if (!hosts.isEmpty()) write(dir.resolve(GATEWAY_HOSTS), String.join("\n", hosts) + "\n");
     copyTokenKeys(config, GATEWAY_FOLDER);
-    fillFolder(GATEWAY_FOLDER, PeerTls.GATEWAY_NAME, hosts, !gatewayHosts.isEmpty(), authority);
+    fillFolder(GATEWAY_FOLDER, PeerTls.GATEWAY_NAME, authority);
+  }
+
+  /** None while the pair is the operator's own. */
+  private List<String> formerGatewayHosts(ClientPair pair) throws IOException {
+    if (!pair.isMissing()) return pair.issuedHosts().orElse(List.of());
+    Path noted = dir.resolve(GATEWAY_HOSTS);
+    if (Files.exists(noted)) {
+      var hosts =
+          Files.readString(noted).lines().map(String::strip).filter(it -> !it.isEmpty()).toList();
+      if (!hosts.isEmpty()) return hosts;
+    }
+    if (Files.notExists(dir.resolve(GATEWAY_FOLDER))) return List.of("localhost", "127.0.0.1");
+    throw new ConfigException(
+        "the gateways' client certificate is gone, and with it their hosts; give --gateway-host, as"
+            + " in --gateway-host localhost,127.0.0.1 if no client calls a gateway by name");
   }
 
   private void makeAdminKey(Config.AdminKey key, Config config)
@@ -231,12 +252,7 @@ final class InitCommand implements Callable<Void> {
     else write(nextCopy, Files.readAllBytes(next));
   }
 
-  private void fillFolder(
-      String name,
-      String peerName,
-      List<String> clientHosts,
-      boolean hasNewHosts,
-      Authority authority)
+  private void fillFolder(String name, String peerName, Authority authority)
       throws IOException, GeneralSecurityException {
     Path folder = dir.resolve(name);
     for (String shared : List.of(CONFIG, "ca.pem")) {
@@ -247,45 +263,5 @@ final class InitCommand implements Callable<Void> {
     if (renew || lacksPair(peerCert, peerKey)) {
       write(authority.issue(List.of(peerName)), peerCert, peerKey);
     }
-    Path cert = folder.resolve("client-cert.pem");
-    Path key = folder.resolve("client-key.pem");
-    if (lacksPair(cert, key) || (hasNewHosts && mayReplace(cert, key, authority))) {
-      write(authority.issueForBrowsers(clientHosts), cert, key);
-    }
-  }
-
-  /** A key with no certificate may be the operator's own, whose certificate is yet to come. */
-  private static boolean lacksPair(Path cert, Path key) {
-    if (Files.exists(cert)) return false;
-    if (Files.notExists(key)) return true;
-    throw new ConfigException(
-        "%s is missing; put it back, or move %s away to have a new pair made".formatted(cert, key));
-  }
-
-  private static boolean mayReplace(Path cert, Path key, Authority authority) {
-    if (authority.hasIssued(new KeyFile(cert, "cert"), new KeyFile(key, "key"))) return true;
-    System.out.printf(
-        "Kept %s and its key, which may be your own. To have a pair issued, move both away.%n",
-        cert);
-    return false;
-  }
-
-  /** The key goes first, so that an interrupted run leaves no certificate without one. */
-  private static void write(Authority.Issued issued, Path cert, Path key) throws IOException {
-    write(key, issued.key());
-    write(cert, issued.cert());
-  }
-
-  private static void write(Path file, String text) throws IOException {
-    write(file, text.getBytes(UTF_8));
-  }
-
-  /** In one step, since a replica may be reading it, and for the owner's eyes only. */
-  private static void write(Path file, byte[] contents) throws IOException {
-    Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
-    var ownerOnly =
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    Path draft = Files.createTempFile(folder, ".", ".new", ownerOnly);
-    Files.move(Files.write(draft, contents, SYNC), file, ATOMIC_MOVE);
   }
 }

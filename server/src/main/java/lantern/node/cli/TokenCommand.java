@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import lantern.base.access.Grant;
 import lantern.base.access.Mint;
@@ -52,7 +53,10 @@ final class TokenCommand implements Runnable {
       description = "Topics whose rosters it may join.")
   private List<String> presence = new ArrayList<>();
 
-  @Option(names = "--info", paramLabel = "TEXT", description = "A name for rosters to show.")
+  @Option(
+      names = "--info",
+      paramLabel = "TEXT",
+      description = "A name for rosters to show, as info.name.")
   private @Nullable String info;
 
   @Option(names = "--revoke", description = "It may revoke any user or token.")
@@ -104,7 +108,7 @@ final class TokenCommand implements Runnable {
       }
     }
     if ("".equals(sub) || "".equals(jti)) throw new ConfigException("--sub or --jti is empty");
-    String json = info == null ? null : Json.write(info);
+    String json = info == null ? null : Json.write(Map.of("name", info));
     if (json != null && json.getBytes(UTF_8).length > Grant.MAX_INFO_BYTES) {
       throw new ConfigException("--info is over 128 bytes as JSON; shorten it");
     }

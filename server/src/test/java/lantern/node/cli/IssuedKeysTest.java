@@ -3,6 +3,7 @@ package lantern.node.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -24,23 +25,25 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
-import lantern.KnownBug;
 import lantern.base.access.Authority;
+import lantern.base.access.Security;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** Open bugs in the certificates and tokens that the commands make and read. */
-class KeysKnownBugsTest {
+/** The certificates and tokens that the commands make and read. */
+class IssuedKeysTest {
   /** The promised 10 s, and some slack. */
   private static final Duration READ_AGAIN_WITHIN = Duration.ofSeconds(12);
 
   @TempDir Path dir;
 
   @Test
-  @KnownBug("new-authority-orphans-client-certificates")
   void clientsThatTrustANewAuthorityAcceptTheClientPort() throws Exception {
     init();
 
@@ -52,7 +55,6 @@ class KeysKnownBugsTest {
   }
 
   @Test
-  @KnownBug("renew-drops-the-gateways-name")
   void aRenewedCertificateStillNamesTheGatewaysHost() throws Exception {
     init("--gateway-host", "live.example");
 
@@ -63,7 +65,6 @@ class KeysKnownBugsTest {
   }
 
   @Test
-  @KnownBug("init-keeps-the-lost-machines-names")
   void aReplicaOnANewMachineGetsACertificateThatNamesIt() throws Exception {
     init("--region", "lisbon=lost.example");
     Path config = dir.resolve("lantern.yaml");
@@ -74,9 +75,91 @@ class KeysKnownBugsTest {
     assertNames("lisbon-1", "new.example");
   }
 
+  @Test
+  void aMoveAndANewAuthorityKeepTheClientPortsKeyAndNames() throws Exception {
+    init("--region", "lisbon=old.example", "--gateway-host", "live.example");
+    Path key = dir.resolve("lisbon-1/client-key.pem");
+    String before = Files.readString(key);
+    Path config = dir.resolve("lantern.yaml");
+
+    Files.writeString(config, Files.readString(config).replace("old.example", "new.example"));
+    replaceAuthority();
+
+    assertEquals(before, Files.readString(key));
+    assertNames("lisbon-1", "old.example");
+    assertNames("gateway", "live.example");
+    assertEquals(List.of(), troubles("lisbon-1"));
+  }
+
+  @Test
+  void anAuthorityThatIsReplacedInOneStepSignsTheClientPortToo() throws Exception {
+    init();
+    Authority.Issued fresh = Authority.create();
+
+    Files.writeString(dir.resolve("ca.pem"), fresh.cert());
+    Files.writeString(dir.resolve("ca.key"), fresh.key());
+    init("--renew");
+
+    assertEquals(List.of(), troubles("local-1"));
+  }
+
+  @Test
+  void hostsThatWereNeverNotedAreLearnedFromTheCertificateOrElseAskedFor() throws Exception {
+    init("--gateway-host", "live.example");
+    Path noted = dir.resolve("gateway-hosts.txt");
+    Files.delete(noted);
+    init();
+    deleteClientPair("gateway");
+    init("--renew");
+    assertNames("gateway", "live.example");
+
+    Files.delete(noted);
+    deleteClientPair("gateway");
+
+    assertEquals(1, Main.commandLine().execute("init", dir.toString(), "--renew"));
+    assertTrue(Files.notExists(dir.resolve("gateway/client-cert.pem")));
+  }
+
+  @Test
+  void aReplicaReportsAClientCertificateOfAFormerAuthority() throws Exception {
+    init();
+    Path cert = dir.resolve("local-1/client-cert.pem");
+    String former = Files.readString(cert);
+    replaceAuthority();
+
+    Files.writeString(cert, former);
+
+    assertTrue(troubles("local-1").toString().contains("its authority is not in peer_tls.ca"));
+  }
+
+  @Test
+  void aReplicaReportsAClientCertificateForAnotherHost() throws Exception {
+    init("--region", "lisbon=lost.example");
+    Path config = dir.resolve("lisbon-1/lantern.yaml");
+    String text = Files.readString(config);
+
+    Files.writeString(config, text.replace("lost.example:8080", "0.0.0.0:8080"));
+    assertEquals(List.of(), troubles("lisbon-1"));
+    Files.writeString(config, text.replace("lost.example", "new.example"));
+    assertTrue(troubles("lisbon-1").toString().contains("does not name new.example"));
+  }
+
+  @Test
+  void aClientWithAFileOfAuthoritiesChecksBothTheAuthorityAndTheHost() throws Exception {
+    init("--gateway-host", "live.example");
+    run("init", dir.resolve("other").toString());
+    var options = CommandLine.populateCommand(new ClientOptions(), "--ca=" + dir.resolve("ca.pem"));
+    try (HttpClient client = options.http()) {
+      Files.writeString(dir.resolve("ca.pem"), "half written");
+
+      assertEquals(204, status(client, "local-1"));
+      assertThrows(SSLHandshakeException.class, () -> status(client, "gateway"));
+      assertThrows(SSLHandshakeException.class, () -> status(client, "other/local-1"));
+    }
+  }
+
   /** A relay builds this HTTP client as it starts, and publishes through it for good. */
   @Test
-  @KnownBug("relay-keeps-the-old-authority")
   void aRelaysClientTrustsTheAuthorityThatIsNowInItsFile() throws Exception {
     init();
     var options = CommandLine.populateCommand(new ClientOptions(), "--ca=" + dir.resolve("ca.pem"));
@@ -97,7 +180,6 @@ class KeysKnownBugsTest {
 
   /** The roster of docs/guides/presence.md shows {@code info.name}. */
   @Test
-  @KnownBug("token-info-is-a-string")
   void aTokensNameIsWhereTheGuidesRosterLooksForIt() {
     init();
 
@@ -108,15 +190,34 @@ class KeysKnownBugsTest {
     assertTrue(claims.contains("\"info\":{\"name\":\"Ana\"}"), claims);
   }
 
-  /** As in docs/guides/rotate-keys.md, but with the new one first, since init signs as that. */
+  /** As in docs/guides/rotate-keys.md. */
   private void replaceAuthority() throws Exception {
     Path trusted = dir.resolve("ca.pem");
     Authority.Issued fresh = Authority.create();
-    Files.writeString(trusted, fresh.cert() + Files.readString(trusted));
+    Files.writeString(trusted, Files.readString(trusted) + fresh.cert());
     Files.writeString(dir.resolve("ca.key"), fresh.key());
     init("--renew");
     Files.writeString(trusted, fresh.cert());
     init();
+  }
+
+  private List<String> troubles(String replica) {
+    Config config = Config.load(dir.resolve(replica).resolve("lantern.yaml"));
+    try (var security = Security.open(config, new ReplicaId(replica))) {
+      return security.troubles();
+    }
+  }
+
+  private int status(HttpClient client, String folder) throws Exception {
+    HttpsServer server = standIn(dir.resolve(folder));
+    try {
+      var url = URI.create("https://127.0.0.1:" + server.getAddress().getPort());
+      return client
+          .send(HttpRequest.newBuilder(url).build(), BodyHandlers.discarding())
+          .statusCode();
+    } finally {
+      server.stop(0);
+    }
   }
 
   private void deleteClientPair(String folder) throws IOException {
