@@ -147,8 +147,9 @@ export class Installation {
 
   async #edit(): Promise<void> {
     const source = encodeURIComponent(docsExample('outbox.md', 'outbox.mjs'));
-    const { moveCard } = await import(`data:text/javascript,${source}`);
+    const { fetchBoard, moveCard } = await import(`data:text/javascript,${source}`);
     const { pool } = this.postgres;
+    await until('the relay has begun', () => fetchBoard(pool, BOARD).catch(() => false));
     await moveCard(pool, BOARD, 'card', 'done');
     const isEmpty = async () => !(await pool.query('select from outbox')).rowCount;
     await until('the relay has published the edit', isEmpty);

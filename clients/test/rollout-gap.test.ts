@@ -1,47 +1,59 @@
-// The test plays the gateways, so that one begins to stop at the very moment that the other is back.
+// A real gateway is told to stop at the very moment that another, which the test plays, is back.
 
-import { equal } from 'node:assert/strict';
+import { equal, ok } from 'node:assert/strict';
 import { once } from 'node:events';
-import { mkdtempSync, rmSync } from 'node:fs';
 import { createServer } from 'node:http';
-import type { AddressInfo } from 'node:net';
-import { tmpdir } from 'node:os';
-import { join } from 'node:path';
+import { createServer as createSecureServer, get } from 'node:https';
+import type { AddressInfo, Server } from 'node:net';
 import { type TestContext, test } from 'node:test';
-import { until } from './cluster.ts';
+import { answers, until } from './cluster.ts';
 import { startProxy } from './proxies.ts';
+import { folder, read, startGateway } from './rollout.ts';
 
-async function playGateway(t: TestContext) {
-  const state = { isReady: true, failedChecks: 0 };
-  const server = createServer(({ url }, response) => {
-    if (url === '/readyz' && !state.isReady) state.failedChecks++;
+/** HAProxy checks a server that is down every 20 ms. It may be twenty times slower than that. */
+const SEEN_WITHIN_MS = 400;
+
+async function playGateway(t: TestContext, pair: { cert: string; key: string }) {
+  const state = { isReady: false, failedChecks: 0 };
+  const admin = createServer((_, response) => {
+    if (!state.isReady) state.failedChecks++;
     response.writeHead(state.isReady ? 200 : 503).end();
   });
-  await once(server.listen(0, '127.0.0.1'), 'listening');
-  t.after(() => server.close().closeAllConnections());
-  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-  return Object.assign(state, { client: url, admin: url });
+  const client = createSecureServer(pair, (_, response) => response.end());
+  const listen = async (server: Server) => {
+    await once(server.listen(0, '127.0.0.1'), 'listening');
+    return `127.0.0.1:${(server.address() as AddressInfo).port}`;
+  };
+  for (const server of [admin, client]) t.after(() => server.close().closeAllConnections());
+  const urls = {
+    client: `https://${await listen(client)}`,
+    admin: `http://${await listen(admin)}`,
+  };
+  return Object.assign(state, urls);
 }
 
-test('a viewer who arrives as a rollout moves on reaches the gateway that is ready', {
-  todo: 'known bug rollout-gap-behind-haproxy',
-}, async (t) => {
-  const folder = mkdtempSync(join(tmpdir(), 'lantern-gap-'));
-  t.after(() => rmSync(folder, { recursive: true }));
-  let [restarted, next] = [await playGateway(t), await playGateway(t)];
-  restarted.isReady = false;
-  const url = await startProxy(t, 'haproxy', folder, [restarted, next]);
+const isRefused = (url: string) =>
+  new Promise<boolean>((resolve, reject) => {
+    get(`${url}/v1/ws`, { ca: read('ca.pem') }, (response) =>
+      resolve(response.resume().statusCode === 503),
+    ).on('error', reject);
+  });
 
-  for (let restarts = 0; restarts < 5; restarts++) {
-    await until('HAProxy has marked it down', () => restarted.failedChecks > 2);
-    restarted.failedChecks = 0;
-    restarted.isReady = true;
-    next.isReady = false;
+test('a viewer who arrives as a rollout moves on reaches a gateway', async (t) => {
+  const pair = { cert: read('gateway/client-cert.pem'), key: read('gateway/client-key.pem') };
+  const [restarted, next] = await Promise.all([playGateway(t, pair), startGateway(t)]);
+  const pems = { 'ca.pem': read('ca.pem'), 'site.pem': pair.cert + pair.key };
+  const url = await startProxy(t, 'haproxy', folder, [restarted, next], pems);
+  await until('HAProxy has marked it down', () => restarted.failedChecks > 2);
 
-    const response = await fetch(`${url}/v1/ws`, { signal: AbortSignal.timeout(20_000) });
-    await response.text();
+  const startMs = performance.now();
+  restarted.isReady = true;
+  const stopped = next.stop('SIGTERM');
+  do equal(await isRefused(url), false);
+  while (await answers(`${next.admin}/readyz`));
+  const overlapMs = performance.now() - startMs;
 
-    equal(response.status, 200);
-    [restarted, next] = [next, restarted];
-  }
+  equal(await isRefused(url), false);
+  ok(overlapMs >= SEEN_WITHIN_MS, `HAProxy had only ${overlapMs} ms to see the other gateway`);
+  await stopped;
 });

@@ -56,7 +56,7 @@ after(async () => {
 
 type Gateway = Awaited<ReturnType<typeof startGateway>>;
 
-async function startGateway(t: TestContext) {
+export async function startGateway(t: TestContext) {
   const [client, admin] = [`127.0.0.1:${await freePort()}`, `127.0.0.1:${await freePort()}`];
   const args = `gateway --config gateway/lantern.yaml --region local --client ${client} --admin ${admin}`;
   let running: ChildProcess;

@@ -113,6 +113,35 @@ tests:
           - exp_labels: {severity: page, region: lisbon}
             exp_annotations: {summary: "lisbon has lanes with no leader, and refuses their publishes"}
 
+  - name: a region whose pods are all gone has no targets, and still pages
+    interval: 1m
+    input_series:
+      - {series: 'lantern_lanes_stalled{region="lisbon",instance="1"}', values: 0 0 stale}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: LanternCannotPublish
+        exp_alerts:
+          - exp_labels: {region: lisbon, severity: page}
+            exp_annotations: {summary: "lisbon has lanes with no leader, and refuses their publishes"}
+
+  - name: refusing every other array pages, however many requests are callers' mistakes
+    interval: 1m
+    input_series:
+      - {series: 'lantern_publishes_total{region="sydney",result="stored"}', values: 0+544000x10}
+      - {series: 'lantern_publishes_total{region="sydney",result="overloaded"}', values: 0+644x10}
+      - {series: 'lantern_publish_requests_total{region="sydney",result="stored"}', values: 0+544x10}
+      - {series: 'lantern_publish_requests_total{region="sydney",result="failed"}', values: 0+644x10}
+      - {series: 'lantern_publish_requests_total{region="sydney",result="rejected"}', values: 0+99000x10}
+      - {series: 'lantern_publish_requests_total{region="lisbon",result="stored"}', values: 0+1000x10}
+      - {series: 'lantern_publish_requests_total{region="lisbon",result="failed"}', values: 0+5x10}
+      - {series: 'lantern_publish_requests_total{region="lisbon",result="rejected"}', values: 0+1000x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: LanternPublishesFail
+        exp_alerts:
+          - exp_labels: {region: sydney, severity: page}
+            exp_annotations: {summary: Over 1% of publishes through sydney fail}
+
   - name: a gateway that is lost is not taken for a replica
     interval: 1m
     input_series:

@@ -12,10 +12,12 @@
 groups:
   - name: lantern-page
     rules:
+      # The last line is for pods that are all Pending, which are no targets and so have no `up`.
       - alert: LanternCannotPublish
         expr: >
           min by (region) (lantern_lanes_stalled) > 0
           or (count by (region) (up{job="lantern"}) unless count by (region) (lantern_lanes_stalled))
+          or (count by (region) (last_over_time(lantern_lanes_stalled[1d])) and on () absent(lantern_lanes_stalled))
         for: 30s
         labels: {severity: page}
         annotations:
@@ -47,9 +49,12 @@ groups:
         annotations:
           summary: "{{ $labels.region }} is over 2 s behind {{ $labels.home }}"
 
+      # An array that is refused whole counts as one event, so only requests show that failure.
       - alert: LanternPublishesFail
         expr: >
-          sum by (region) (rate(lantern_publishes_total{result=~"overloaded|home_unreachable|not_ready|outcome_unknown"}[2m]))
+          sum by (region) (rate(lantern_publish_requests_total{result="failed"}[2m]))
+          > 0.01 * sum by (region) (rate(lantern_publish_requests_total{result!="rejected"}[2m]))
+          or sum by (region) (rate(lantern_publishes_total{result=~"overloaded|home_unreachable|not_ready|outcome_unknown"}[2m]))
           > 0.01 * sum by (region) (rate(lantern_publishes_total{result!="wrong_seq"}[2m]))
         for: 3m
         labels: {severity: page}

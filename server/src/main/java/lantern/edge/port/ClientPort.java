@@ -281,6 +281,7 @@ public final class ClientPort implements AutoCloseable {
         tally.laggards(),
         tally.deliveries(),
         publishResults.read(),
+        admission.publishRequests.read(),
         Map.of(
             "expired",
             tally.expiredResets(),

@@ -31,6 +31,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import lantern.base.access.Access;
 import lantern.base.access.Verdict;
 import lantern.edge.delivery.ErrorCode;
@@ -80,12 +81,14 @@ final class HttpConnection extends Client implements Publishes.Asker {
         implements Reading {}
 
     /** The end of a request to subscribe, after which the connection changes hands. */
-    record Upgrade(HttpRequest request, Subscriber subscriber) implements Reading {}
+    record Upgrade(HttpRequest request, BiFunction<Shard, ClientWire, Subscriber> subscriber)
+        implements Reading {}
 
     /** Whatever follows the connection's last request. */
     record Nothing() implements Reading {}
   }
 
+  private final Shard viewers;
   private final ReplyQueue replies;
   private Access access = shard.parts.access();
   private @Nullable RequestDecoder decoder;
@@ -103,25 +106,29 @@ final class HttpConnection extends Client implements Publishes.Asker {
   /** When the last request's head or a part of its body came. */
   private long heardNanos;
 
-  private HttpConnection(Shard shard, ClientWire wire) {
+  private HttpConnection(Shard shard, Shard viewers, ClientWire wire) {
     super(shard, wire);
+    this.viewers = viewers;
     this.decoder = new RequestDecoder(wire.valve, this::skim);
     this.isStale = Screen.isStale(wire.channel());
     this.replies = new ReplyQueue(wire, this::end, () -> shard.heldInput.forgetIfFree(this));
   }
 
-  static void install(Shard shard, ClientWire wire) {
-    var connection = new HttpConnection(shard, wire);
+  static HttpConnection install(Shard shard, Shard viewers, ClientWire wire) {
+    var connection = new HttpConnection(shard, viewers, wire);
     wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     wire.channel().pipeline().addLast("http", connection.decoder);
     wire.channel().pipeline().addLast("routes", connection);
     wire.keepOutputWhile(connection::owesReplies);
     connection.closeIfIdle();
+    return connection;
   }
 
-  /** Undoes {@link #install} for a connection that has been given no bytes. */
+  /**
+   * Undoes {@link #install} for a connection that has been given no bytes, unless a handover has.
+   */
   static void uninstall(Channel channel) {
-    if (!channel.isOpen()) return;
+    if (!channel.isOpen() || channel.pipeline().get(HttpConnection.class) == null) return;
     channel.pipeline().remove(HttpConnection.class).cancelAlarm();
     channel.pipeline().remove("http");
   }
@@ -258,11 +265,11 @@ final class HttpConnection extends Client implements Publishes.Asker {
     boolean mayUpgrade =
         welcome && bar.isEmpty() && replies.size() == 0 && request.method().equals(HttpMethod.GET);
     if (mayUpgrade && path.equals("/v1/events")) {
-      reading = new Reading.Upgrade(request, new EventStream(shard, wire));
+      reading = new Reading.Upgrade(request, EventStream::new);
       return;
     }
     if (mayUpgrade && path.equals("/v1/ws") && WebSocket.isHandshake(request)) {
-      reading = new Reading.Upgrade(request, new WebSocket(shard, wire));
+      reading = new Reading.Upgrade(request, WebSocket::new);
       return;
     }
     Exchange exchange = replies.add();
@@ -428,10 +435,15 @@ final class HttpConnection extends Client implements Publishes.Asker {
     reading = new Reading.Nothing();
     cancelAlarm();
     wire.keepOutputWhile(null);
-    wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-    if (shard.parts.tls().isPresent()) shard.admission.turnstile.refund();
     ChannelPipeline pipeline = wire.channel().pipeline();
-    upgrade.subscriber.takeOver(upgrade.request);
+    if (shard != viewers && Dispatcher.canMove(wire)) {
+      Dispatcher.moveNow(
+          wire.channel(), viewers, it -> viewers.serve(it, viewers).handOver(upgrade));
+    } else {
+      wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+      if (shard.parts.tls().isPresent()) shard.admission.turnstile.refund();
+      upgrade.subscriber.apply(shard, wire).takeOver(upgrade.request);
+    }
     // In this order, bytes that the decoder holds reach the subscriber as they are.
     pipeline.remove(this);
     pipeline.remove("http");

@@ -47,9 +47,9 @@ final class Listener extends ChannelInboundHandlerAdapter {
     sockets.accepted();
     channel.closeFuture().addListener(uncount);
     next = (next + 1) % shards.size();
-    Shard forPublishers = publishers.get(next % publishers.size());
-    Shard first = verdict == Screen.Verdict.PUBLISHERS ? forPublishers : shards.get(next);
-    first.adopt(channel, verdict == Screen.Verdict.VIEWERS, forPublishers);
+    var pair = new Shard.Pair(shards.get(next), publishers.get(next % publishers.size()));
+    Shard first = verdict == Screen.Verdict.PUBLISHERS ? pair.publishers() : pair.viewers();
+    first.adopt(channel, verdict == Screen.Verdict.VIEWERS, pair);
   }
 
   private boolean mustWait() {

@@ -11,6 +11,7 @@ import lantern.base.seal.SealDesk.SealCounts;
  * @param laggards connections whose socket is full
  * @param publishes events by result: {@code stored}, {@code duplicate} or an error code. A request
  *     that is refused whole counts once.
+ * @param publishRequests by result: {@code stored}, {@code rejected} or {@code failed}
  * @param resets by reason
  * @param refusals clients told to come back later, by the limit that they met
  */
@@ -21,6 +22,7 @@ public record PortReport(
     long laggards,
     long deliveries,
     Map<String, Long> publishes,
+    Map<String, Long> publishRequests,
     Map<String, Long> resets,
     Map<String, Long> refusals,
     SealCounts seals) {}

@@ -49,7 +49,10 @@ final class Shard {
   /** Waking costs as much as a few writes, so sessions that linger are served in small groups. */
   private static final long NAP_NANOS = MILLISECONDS.toNanos(2);
 
-  private record Arrival(Channel channel, Shard publishers, long atNanos) {}
+  /** Where one connection is served, by what it turns out to be for. */
+  record Pair(Shard viewers, Shard publishers) {}
+
+  private record Arrival(Channel channel, Pair shards, long atNanos) {}
 
   final EventLoop loop;
   final ClientPort.Parts parts;
@@ -164,13 +167,9 @@ final class Shard {
     return tally;
   }
 
-  /**
-   * Safe on any thread.
-   *
-   * @param publishers where the connection moves if it turns out to be a publisher's
-   */
-  void adopt(Channel channel, boolean isViewer, Shard publishers) {
-    var arrival = new Arrival(channel, publishers, System.nanoTime());
+  /** Safe on any thread. */
+  void adopt(Channel channel, boolean isViewer, Pair shards) {
+    var arrival = new Arrival(channel, shards, System.nanoTime());
     admission.turnstile.inLobby.incrementAndGet();
     loop.execute(() -> lobby.add(arrival, isViewer, arrival.atNanos));
     wake();
@@ -298,12 +297,16 @@ final class Shard {
     loop.register(channel);
     if (!channel.isOpen()) return;
     if (!isForPublishers)
-      channel.pipeline().addLast("dispatcher", new Dispatcher(arrival.publishers));
-    serve(channel);
+      channel.pipeline().addLast("dispatcher", Dispatcher.forNewcomer(arrival.shards));
+    serve(channel, arrival.shards.viewers);
   }
 
-  /** Starts reading HTTP from a channel that is registered with this loop. */
-  void serve(Channel channel) {
-    HttpConnection.install(this, new ClientWire(channel, writeBuffer));
+  /**
+   * Starts reading HTTP from a channel that is registered with this loop.
+   *
+   * @param viewers where it goes if it becomes a subscriber
+   */
+  HttpConnection serve(Channel channel, Shard viewers) {
+    return HttpConnection.install(this, viewers, new ClientWire(channel, writeBuffer));
   }
 }

@@ -111,6 +111,10 @@ public final class Exposition {
     counter("deliveries", "Events written to subscribers.", port.deliveries());
     counter("resets", "Subscribers that missed events for good.", by("reason", port.resets()));
     counter("publishes", "Events offered through this process.", by("result", port.publishes()));
+    counter(
+        "publish_requests",
+        "Requests to publish through this process.",
+        by("result", port.publishRequests()));
     counter("refusals", "Clients told to come back later.", by("limit", port.refusals()));
     counter("seals_shown", "Seals that clients brought.", port.seals().shown());
     var judged = new HashMap<String, Long>();

@@ -13,7 +13,8 @@ import lantern.node.admin.ReplicaState.Upgrade;
 /**
  * The cluster's feature level, and what keeps it from rising.
  *
- * @param level the lowest that any replica is at, or 0 if none answers
+ * @param level the lowest that any replica is at, or 0 if none answers. One whose release the
+ *     others have left behind does not count, since they refuse it.
  * @param newestLevel the highest that this release, or any replica's, has
  * @param canGoBack no replica refuses the releases of {@code level} yet
  * @param waitsFor what must be mended before the level can rise, even on an order
@@ -29,7 +30,13 @@ public record UpgradeView(
             .filter(Objects::nonNull)
             .map(ReplicaState::upgrade)
             .toList();
-    int level = upgrades.stream().mapToInt(Upgrade::level).min().orElse(0);
+    int reached = highest(upgrades, Upgrade::level);
+    int level =
+        upgrades.stream()
+            .filter(it -> it.newestLevel() >= reached)
+            .mapToInt(Upgrade::level)
+            .min()
+            .orElse(0);
     int newest = Math.max(FeatureLevel.NEWEST.number(), highest(upgrades, Upgrade::newestLevel));
     if (level == newest) return new UpgradeView(level, newest, false, List.of(), 0);
 

@@ -22,7 +22,6 @@ import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.LiveConfig;
-import lantern.base.config.Notation;
 import lantern.base.config.PeerConfig;
 import lantern.base.meter.Meters;
 import lantern.base.serve.ServedTopics;
@@ -39,6 +38,12 @@ import lantern.slices.message.Census;
 /** Builds a gateway: a replica's client port, over links to replicas in place of a log. */
 public final class GatewayServer implements LiveConfig.Subject {
   private static final System.Logger LOG = System.getLogger(GatewayServer.class.getName());
+
+  /**
+   * A rollout stops this gateway the moment that the last one is ready, which a proxy has yet to
+   * see. So it serves for this long before it drains.
+   */
+  private static final Duration OVERLAP = Duration.ofMillis(500);
 
   private final ReplicaId self;
   private final LiveConfig live;
@@ -58,7 +63,12 @@ public final class GatewayServer implements LiveConfig.Subject {
   private GatewayServer(
       Config file, Region region, InetSocketAddress client, InetSocketAddress adminAddress)
       throws IOException, InterruptedException {
-    String name = Notation.hostAndPort(adminAddress);
+    var peers =
+        file.replicas().stream()
+            .filter(it -> it.region().equals(region))
+            .map(Config.Replica::peer)
+            .toList();
+    String name = GatewayName.of(adminAddress, () -> GatewayName.addressToward(peers));
     this.security = Security.open(file);
     this.self = new ReplicaId(name);
     this.questions = new InForceQuestions(file, self, security.peerTls(), AddressBook.none());
@@ -212,6 +222,11 @@ public final class GatewayServer implements LiveConfig.Subject {
   }
 
   private void stop() {
+    try {
+      Thread.sleep(OVERLAP);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     stopping = true;
     links.core.sendCensus();
     port.drain(live.get().drain());

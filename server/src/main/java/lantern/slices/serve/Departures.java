@@ -12,7 +12,7 @@ import lantern.slices.message.Census;
  */
 public final class Departures {
   static final int MAX_KEPT = 200;
-  private static final long KEPT_NANOS = DAYS.toNanos(1);
+  public static final long KEPT_NANOS = DAYS.toNanos(1);
 
   /**
    * @param census its last

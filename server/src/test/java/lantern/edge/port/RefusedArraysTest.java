@@ -1,16 +1,15 @@
 package lantern.edge.port;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Collections;
-import lantern.KnownBug;
+import java.util.Map;
 import lantern.base.access.Verdict;
 import org.junit.jupiter.api.Test;
 
-/** LanternPublishesFail pages once failures are over 1% of the results that the port counts. */
+/** LanternPublishesFail pages once failures are over 1% of the requests that the port counts. */
 class RefusedArraysTest {
   @Test
-  @KnownBug("publishes-fail-alert-misses-arrays")
   void refusingEveryOtherArrayIsEnoughToPage() throws Exception {
     String array = Collections.nCopies(1000, "{'topic':'lisbon/board','data':1}").toString();
     try (var port = new Port()) {
@@ -20,9 +19,24 @@ class RefusedArraysTest {
       port.hasKeys = false;
       port.connect().post(array, "Authorization: Bearer backend").expect(503, "not_ready");
 
-      var results = port.gateway.report().publishes();
-      long all = results.values().stream().mapToLong(Long::longValue).sum();
-      assertTrue(results.getOrDefault("not_ready", 0L) * 100 > all, results.toString());
+      assertEquals(
+          Map.of("stored", 1L, "rejected", 0L, "failed", 1L),
+          port.gateway.report().publishRequests());
+    }
+  }
+
+  @Test
+  void aMissedWindowIsAFailureAndAnUnknownClockIsNot() throws Exception {
+    String event = "{'topic':'lisbon/board','data':1}";
+    try (var port = new Port()) {
+      String advice = port.connect().post(event, "Lantern-Window: other:1-2").response().body();
+      String clock = advice.replaceFirst("(?s).*?clock.:.(\\w+).*", "$1");
+
+      port.connect().post(event, "Lantern-Window: " + clock + ":1-2").expect(503, "not_ready");
+
+      var report = port.gateway.report();
+      assertEquals(1L, report.publishes().get("not_ready"));
+      assertEquals(Map.of("stored", 0L, "rejected", 1L, "failed", 1L), report.publishRequests());
     }
   }
 }

@@ -1,11 +1,16 @@
 package lantern.edge.port;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
-import lantern.KnownBug;
+import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A proxy passes a viewer over any idle connection, which a publish may have opened. */
 class ReusedConnectionTest {
@@ -14,8 +19,56 @@ class ReusedConnectionTest {
   /** {@link Spreading} begins after ten calm seconds, and these viewers take five to close. */
   private static final int PATIENCE_SECONDS = 20;
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suchViewersAreServedAndLeaveNothingBehindWheneverTheyGo(boolean withTls) throws Exception {
+    try (var port = new Port(Port.ROOMY, Transport.best(), withTls)) {
+      for (int i = 0; i < 4 * VIEWERS; i++) {
+        try (Caller proxy = port.connect()) {
+          proxy.post("{'topic':'lisbon/other','data':1}").expect(200, "'seq'");
+          if (i % 4 == 0) {
+            proxy.upgrade().say("{'type':'subscribe','topic':'lisbon/other','cursor':'0'}");
+            proxy.expectFrame("'type':'subscribed'").expectFrame("'seq':1");
+          } else {
+            proxy.request("GET /v1/events?topic=lisbon/board");
+            if (i % 4 == 1) assertTrue(proxy.line().contains("200"));
+          }
+        }
+      }
+
+      for (int i = 0; i < PATIENCE_SECONDS * 10 && port.gateway.viewers() > 0; i++)
+        Thread.sleep(100);
+      assertEquals(0, port.gateway.viewers());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFrameThatCameWithTheHandshakeMovesWithItsViewer(boolean withTls) throws Exception {
+    var bytes = new ByteArrayOutputStream();
+    String handshake =
+        """
+        GET /v1/ws HTTP/1.1
+        Host: localhost
+        Connection: Upgrade
+        Upgrade: websocket
+        Sec-WebSocket-Version: 13
+        Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==
+
+        """;
+    bytes.write(handshake.replace("\n", "\r\n").getBytes(UTF_8));
+    bytes.write(
+        Caller.masked(0x81, "{\"type\":\"subscribe\",\"topic\":\"lisbon/board\"}".getBytes(UTF_8)));
+    try (var port = new Port(Port.ROOMY, Transport.best(), withTls)) {
+      Caller proxy = port.connect();
+      proxy.post("{'topic':'lisbon/other','data':1}").expect(200, "'seq'");
+
+      assertEquals(101, proxy.write(bytes.toByteArray()).response().status());
+      proxy.expectFrame("'type':'subscribed'");
+    }
+  }
+
   @Test
-  @KnownBug("proxied-viewers-never-even-out")
   void viewersOnConnectionsThatPublishesOpenedAreEvenedOutToo() throws Exception {
     try (var port = new Port()) {
       for (int i = 0; i < VIEWERS; i++) {

@@ -75,6 +75,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             0,
             12_345_678,
             Map.of("stored", 25L),
+            Map.of("stored", 5L),
             Map.of("expired", 7L),
             Map.of(),
             new SealDesk(List.of()).counts());

@@ -3,12 +3,10 @@ package lantern.node.admin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class RisenLevelTest {
   @Test
-  @KnownBug("status-gives-a-level-that-has-passed")
   void oneReplicaOfAnOldReleaseDoesNotHideThatTheLevelHasRisen() {
     var lisbon = new States("lisbon", 3);
     var sydney = new States("sydney", 1);

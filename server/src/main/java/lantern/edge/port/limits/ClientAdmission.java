@@ -63,6 +63,7 @@ public final class ClientAdmission {
   /** Publishes that have been read, until their reply has left. */
   public final AtomicLong publishes = new AtomicLong();
 
+  public final RequestResults publishRequests = new RequestResults();
   public final InFlight publishBytes;
   public final HeldPages historyPages;
   public final Counters refusals =

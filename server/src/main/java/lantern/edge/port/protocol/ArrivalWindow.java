@@ -30,11 +30,16 @@ public record ArrivalWindow(long fromMillis, long throughMillis) {
   }
 
   /**
-   * It gives the clock's name and time. A sender that has yet to learn those gets no 503, which
-   * would have proxies ask every server and count it as their failure.
+   * A sender that has yet to learn those gets no 503, which would have proxies ask every server and
+   * count it as their failure.
    */
+  public ErrorCode codeIfMissed() {
+    return equals(NEVER) ? ErrorCode.BAD_REQUEST : ErrorCode.NOT_READY;
+  }
+
+  /** It gives the clock's name and time. */
   public HttpReply missedAt(WindowClock clock, long nowMillis) {
-    var code = equals(NEVER) ? ErrorCode.BAD_REQUEST : ErrorCode.NOT_READY;
+    var code = codeIfMissed();
     var json = new JsonWriter().open('{').member("clock", clock.name).member("clock_ms", nowMillis);
     String advice =
         "not stored: Lantern-Window must be CLOCK:FROM-THROUGH, and cover this clock and clock_ms";

@@ -11,9 +11,11 @@ import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.port.limits.Counters;
+import lantern.edge.port.limits.RequestResults;
 import lantern.edge.port.protocol.HttpReply;
 import lantern.edge.port.protocol.JsonWriter;
 import lantern.edge.port.protocol.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** Words the replies to publishes, and counts them. */
 public final class PublishReplies {
@@ -23,18 +25,22 @@ public final class PublishReplies {
   private static final long RESULT_BYTES = 128;
 
   private static final String PAST_CAPACITY = "the home is offered more than it can store";
-  private static final String OVERLOADED = JsonWriter.wireName(ErrorCode.OVERLOADED);
   static final HttpReply TURNED_AWAY =
       HttpReply.of(
           new Refusal(ErrorCode.OVERLOADED, "not stored: " + PAST_CAPACITY + "; retry later"));
 
   private final Counters results;
+  private final RequestResults requests;
   private final Refusals refusals;
+
+  /** In the reply that is being written. A failure outranks a caller's mistake. */
+  private @Nullable ErrorCode worst;
 
   /** Since the last report. Telling the process's meter of each would cost more than refusing. */
   private final Map<Party, Integer> turnedAway = new HashMap<>();
 
-  PublishReplies(Counters results, Refusals refusals) {
+  PublishReplies(Counters results, RequestResults requests, Refusals refusals) {
+    this.requests = requests;
     this.results = results;
     this.refusals = refusals;
   }
@@ -51,7 +57,12 @@ public final class PublishReplies {
   }
 
   public void countRefused(Refusal refusal) {
-    results.add(JsonWriter.wireName(refusal.code()), 1);
+    countRefused(refusal.code(), 1);
+  }
+
+  void countRefused(ErrorCode code, int count) {
+    results.add(JsonWriter.wireName(code), count);
+    requests.add(code, count);
   }
 
   /** For a request that the door refused unparsed. */
@@ -65,7 +76,7 @@ public final class PublishReplies {
     turnedAway.forEach(
         (party, count) -> {
           String project = party.isMixed() ? party.home().name() + "/*" : party.project();
-          results.add(OVERLOADED, count);
+          countRefused(ErrorCode.OVERLOADED, count);
           refusals.add(project, Refusals.CAPACITY, count, nowNanos);
         });
     turnedAway.clear();
@@ -76,6 +87,7 @@ public final class PublishReplies {
     if (isArray) json.open('[');
     int status = 200;
     int stored = 0;
+    worst = null;
     for (int i = 0; i < outcomes.size(); i++) {
       Outcome outcome = outcomes.get(i);
       int own = write(json, topics.get(i), outcome);
@@ -83,6 +95,8 @@ public final class PublishReplies {
       if (outcome instanceof Outcome.Stored done && !done.duplicate()) stored++;
     }
     results.add("stored", stored);
+    if (worst == null) requests.addStored();
+    else requests.add(worst, 1);
     return HttpReply.json(status, isArray ? json.close(']') : json);
   }
 
@@ -167,6 +181,7 @@ public final class PublishReplies {
   private int failed(JsonWriter json, ErrorCode code, String advice) {
     HttpReply.error(json, code, advice).close('}');
     results.add(JsonWriter.wireName(code), 1);
+    if (worst == null || RequestResults.isFailure(code)) worst = code;
     return code.httpStatus();
   }
 }

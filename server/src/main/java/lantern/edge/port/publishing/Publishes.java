@@ -95,7 +95,8 @@ public final class Publishes {
     this.loop = loop;
     this.wallClock = wallClock;
     this.revoked = revoked;
-    this.replies = new PublishReplies(results, admission.meters.refusals);
+    this.replies =
+        new PublishReplies(results, admission.publishRequests, admission.meters.refusals);
     this.beat = new PublishBeat(publisher, loop, isForPublishers, this::turn);
     this.door = new AdmissionController(beat, admission.publishBytes, region, admission::doorNanos);
   }
@@ -171,6 +172,7 @@ public final class Publishes {
       call.refuse();
     } else if (!window.contains(nowMillis)) {
       upload.discard();
+      replies.countRefused(window.codeIfMissed(), 1);
       call.asker.answer(call.exchange, window.missedAt(admission.windowClock, nowMillis));
     } else if (!door.isOpen() && upload.opening(homes) instanceof Opening opening) {
       long bytes = (long) upload.length() + upload.grant().extraBytes();

@@ -97,6 +97,7 @@ public final class Screen {
     if (isOverBudget && turnstile.isCrowded(nowNanos)) {
       turnstile.charge(Toll.TURNED_AWAY, nowNanos);
       admission.count(ClientAdmission.Reason.HANDSHAKES);
+      admission.publishRequests.add(ErrorCode.OVERLOADED, 1);
       Newcomer.answer(channel, REFUSAL, scratch);
       Newcomer.close(channel);
       return Verdict.NOWHERE;

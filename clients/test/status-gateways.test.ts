@@ -1,4 +1,4 @@
-// What `lantern status` still gets wrong about gateways.
+// What `lantern status` says of gateways that share a name, or that were retired.
 
 import { doesNotMatch, match } from 'node:assert/strict';
 import { spawn } from 'node:child_process';
@@ -30,9 +30,7 @@ async function startGateway(t: TestContext, { folder }: Machines, host: string, 
   return gateway;
 }
 
-test('a killed gateway is lost, though another has the same --admin', {
-  todo: 'known bug status-misses-gateways-of-one-name',
-}, async (t) => {
+test('a killed gateway is lost, though another has the same --admin', async (t) => {
   const machines = await startReplica(t);
   const port = await freePort();
   const first = await startGateway(t, machines, '127.0.0.2', port);
@@ -45,9 +43,7 @@ test('a killed gateway is lost, though another has the same --admin', {
   match((await machines.run('status')).text, /is a lost gateway/);
 });
 
-test('a replica that was away for days does not call a retired gateway lost', {
-  todo: 'known bug retired-gateway-is-called-lost',
-}, async (t) => {
+test('a replica that was away for days does not call a retired gateway lost', async (t) => {
   const machines = await startReplica(t);
   const gateway = await startGateway(t, machines, '127.0.0.1', await freePort());
   const book = join(machines.folder, 'lisbon-1', 'gateways');
