@@ -108,6 +108,7 @@ export class Installation {
     const words = `gateway --config cluster/gateway/lantern.yaml --region lisbon --client ${client} --admin ${admin}`;
     await this.#serve('gateway', GATEWAY_HOST, words);
     await this.postgres.pool.query(docsExample('outbox.md', 'outbox.sql'));
+    await this.postgres.pool.query(docsExample('outbox.md', 'checksum.sql'));
     const urls = [2, 3, 4, 5, 6].map((last) => `https://127.0.0.${last}:${this.ports.client}`);
     const relay = `outbox --database ${this.postgres.url} --url ${urls} --ca cluster/ca.pem --token-file token`;
     this.#spawn('relay', 'relay', relay);

@@ -1,4 +1,4 @@
-# `lantern status` misses a killed gateway if another has the same `--admin` (open)
+# `lantern status` misses a killed gateway if another has the same `--admin`
 
 **Found by** a model that was testing the operator's tools, on real processes.
 
@@ -10,6 +10,8 @@
 
 **Control.** With its own address in each `--admin`, two are counted, and the killed one is `lost`.
 
-**Fix.** None has been tried.
+**Fix.** `GatewayName` replaces a host that every machine may share, such as `0.0.0.0` or `localhost`, with the address from which this machine reaches its replicas. A random name was set aside, since a gateway that restarts must be known again.
 
-**Test.** A marked one in `status-known-bugs.test.ts`. Two processes on one machine cannot share `0.0.0.0:9400`, so there both have `--admin localhost:PORT`, and each resolves that name to another loopback address.
+**Test.** `GatewayNameTest` and `status-gateways.test.ts`. Two processes on one machine cannot share `0.0.0.0:9400`, so there both have `--admin localhost:PORT`, and each resolves that name to another loopback address.
+
+**Cost.** Such a gateway has a new name after the upgrade. Containers that all have one private address behind NAT still need a host of their own in `--admin`.
