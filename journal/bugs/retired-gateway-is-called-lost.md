@@ -1,6 +1,6 @@
 # A replica that returned after days called a retired gateway lost
 
-**Found by** a model that was reading the code for lost gateways. A test on real processes showed it.
+**Found by** the model that fixed `status-misses-a-gateway-that-died-with-its-replica`, as a cost of that fix. A test on real processes showed it.
 
 **How it showed.** `lantern status` named a gateway that had been stopped while its last replica was away.
 

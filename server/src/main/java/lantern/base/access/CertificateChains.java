@@ -108,9 +108,9 @@ final class CertificateChains {
     return chain;
   }
 
-  static boolean hasSigned(X509Certificate issuer, X509Certificate certificate) {
+  static boolean hasSigned(X509Certificate issuer, X509Certificate issued) {
     try {
-      certificate.verify(issuer.getPublicKey());
+      issued.verify(issuer.getPublicKey());
       return true;
     } catch (GeneralSecurityException e) {
       return false;
