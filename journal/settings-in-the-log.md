@@ -23,7 +23,7 @@ The first answer was a set of guards, which were never released. Each order stam
 | How does a barred region hear? | By the questions that replicas already put to each other | In a sender's refusal. Only pullers would hear it, and nobody would hear of a widening |
 | Who may lengthen a time? | Most voters' files | Any voter's. One machine from an old image would undo an order as soon as it led |
 | Who owns `write_only`? | Each home, as part of who may get its events | The region itself. A sender would then need two logs to judge one event |
-| What if a whole home is restored from before a narrowing? | Other regions widen only if their own files agree | Holding a new epoch's sending against its voters' files. That would carry out a pending narrowing |
+| What if a whole home is restored from before a narrowing? | Other regions widen only if their own files agree, and [records recall the order](bugs/restored-home-reopens-a-list.md) | Holding a new epoch's sending against its voters' files. That would carry out a pending narrowing |
 | What does a rebuilt home start with? | What others recall of its log, as far as its file agrees | Their word alone. It may be from before a narrowing |
 | What about orders during an upgrade? | They are refused, except to remove a region | Keeping the merging for that hour. Or refusing all, when a dead region would block both the level and its own removal |
 

@@ -151,7 +151,9 @@ public final class ConfigFiles {
     if (unwritable.contains(host) || record.basis() == Basis.LOST) return false;
     var basis = record.isKnown() ? Basis.KNOWN : record.basis();
     records.put(
-        host, new ConfigRecord(record.config(), basis, record.version(), record.narrowings()));
+        host,
+        new ConfigRecord(
+            record.config(), basis, record.version(), record.narrowings(), record.recalled()));
     return true;
   }
 
@@ -224,6 +226,11 @@ public final class ConfigFiles {
   /** The newest settings that a home has committed. */
   public HomeSettings logged(Region home) {
     return judge.logged(home);
+  }
+
+  /** For a home that has lost its log, or gone back: the next settings count as its first. */
+  public void forgetLog(Region home) {
+    judge.forget(home);
   }
 
   /** Its questions and its answers are lost until the result is run. Its other links work. */

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lantern.base.cluster.Region;
@@ -33,6 +35,9 @@ final class SettingsJudge implements Watcher {
   /** How many of the orders each home is past. Those excuse nothing more there. */
   private final Map<Region, Integer> spent = new HashMap<>();
 
+  /** Replicas may go on obeying what the lost logs of these homes said. */
+  private final Set<Region> forgotten = new HashSet<>();
+
   private final Map<Machine, Config> lastKnown = new HashMap<>();
   private final Map<Machine, Long> startedAtNanos = new HashMap<>();
 
@@ -48,6 +53,11 @@ final class SettingsJudge implements Watcher {
   /** The newest that the home has committed. */
   HomeSettings logged(Region home) {
     return versionsOf(home).isEmpty() ? HomeSettings.NONE : versionsOf(home).getLast().settings;
+  }
+
+  void forget(Region home) {
+    versionsOf(home).add(new Version(HomeSettings.NONE, world.time.nowNanos()));
+    forgotten.add(home);
   }
 
   /** For when the command has exited with 0, and at any time until the file next changes. */
@@ -123,6 +133,7 @@ final class SettingsJudge implements Watcher {
         regions,
         file.residency().hasList(home),
         Map.of(),
+        0,
         0);
   }
 
@@ -181,15 +192,20 @@ final class SettingsJudge implements Watcher {
         Judge.require(
             from.residency().allows(region, home)
                 || hasSaid(home, sinceNanos, it -> it.allows(region)),
-            "no list is wider than its home's log says");
+            "no list is wider than its home's log says: "
+                + machine
+                + " lets "
+                + region
+                + " keep "
+                + home);
       }
     }
   }
 
   private boolean hasSaid(Region home, long sinceNanos, Predicate<HomeSettings> test) {
     for (var version : versionsOf(home).reversed()) {
-      if (test.test(version.settings)) return true;
-      if (version.sinceNanos < sinceNanos) break;
+      if (version.settings.exist() && test.test(version.settings)) return true;
+      if (version.sinceNanos < sinceNanos && !forgotten.contains(home)) break;
     }
     return false;
   }

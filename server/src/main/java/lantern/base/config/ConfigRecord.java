@@ -20,7 +20,8 @@ import lantern.base.cluster.Residency;
  * @param version that of its home's {@link HomeSettings} when it last obeyed them in full, or 0
  * @param narrowings how many orders narrowed a list under 0.6.0
  */
-public record ConfigRecord(Config config, Basis basis, long version, int narrowings) {
+public record ConfigRecord(
+    Config config, Basis basis, long version, int narrowings, RecalledBars recalled) {
   /** The {@code retention} and {@code max_hold} of a replica that cannot tell what they are. */
   static final Duration UNKNOWN_TIME = Duration.ofDays(4000);
 
@@ -38,6 +39,11 @@ public record ConfigRecord(Config config, Basis basis, long version, int narrowi
     KNOWN,
     /** This process has held it against its home's log. It is stored as known. */
     CONFIRMED
+  }
+
+  /** One that recalls no log. */
+  public ConfigRecord(Config config, Basis basis, long version, int narrowings) {
+    this(config, basis, version, narrowings, RecalledBars.NONE);
   }
 
   public static ConfigRecord known(Config config) {
@@ -78,7 +84,9 @@ public record ConfigRecord(Config config, Basis basis, long version, int narrowi
 
   /** What the others' records tell a replica that no log has told anything. */
   ConfigRecord taught(Region own, List<PeerConfig> peers) {
-    return isKnown() ? withNarrowingsOf(peers) : guided(own, peers);
+    var next = isKnown() ? withNarrowingsOf(peers) : guided(own, peers);
+    var all = peers.stream().map(it -> it.record().recalled).reduce(recalled, RecalledBars::plus);
+    return new ConfigRecord(next.config, next.basis, next.version, next.narrowings, all);
   }
 
   /**
@@ -89,15 +97,12 @@ public record ConfigRecord(Config config, Basis basis, long version, int narrowi
     var guides =
         peers.stream()
             .filter(it -> basis == Basis.LOST || it.region().equals(own))
-            .map(PeerConfig::record)
+            .flatMap(it -> it.recordFor(own).stream())
             .filter(it -> it.isKnown() && new ConfigChange(it.config, config).isPossible())
             .toList();
     if (guides.isEmpty()) return this;
     var oldest = Collections.min(guides, Comparator.comparingLong(ConfigRecord::version));
-    var timeless =
-        config.with(
-            Duration.ZERO, Duration.ZERO, config.lanes(), config.replicas(), config.residency());
-    var next = heldBack(timeless, guides);
+    var next = heldBack(withTimes(Duration.ZERO, Duration.ZERO).config, guides);
     if (basis == Basis.LOST) {
       var theirs = next.residency();
       next =
@@ -117,7 +122,7 @@ public record ConfigRecord(Config config, Basis basis, long version, int narrowi
     int most = older.stream().mapToInt(ConfigRecord::narrowings).max().orElse(0);
     if (version > 0 || most <= narrowings) return this;
     var newest = older.stream().filter(it -> it.narrowings == most).toList();
-    return new ConfigRecord(narrowed(config, newest), basis, version, most);
+    return new ConfigRecord(narrowed(config, newest), basis, version, most, recalled);
   }
 
   private static Config heldBack(Config file, List<ConfigRecord> records) {
@@ -179,6 +184,11 @@ public record ConfigRecord(Config config, Basis basis, long version, int narrowi
   }
 
   ConfigRecord with(Config other) {
-    return new ConfigRecord(other, basis, version, narrowings);
+    return new ConfigRecord(other, basis, version, narrowings, recalled);
+  }
+
+  ConfigRecord withTimes(Duration retention, Duration maxHold) {
+    return with(
+        config.with(retention, maxHold, config.lanes(), config.replicas(), config.residency()));
   }
 }

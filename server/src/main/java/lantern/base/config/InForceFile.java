@@ -45,6 +45,7 @@ public final class InForceFile {
   private static final Pattern VERSION = Pattern.compile("(?m)^# version ([0-9]{1,18})$");
   private static final Pattern LOGGED =
       Pattern.compile("(?m)^# (current|hearsay) (\\S+) ([0-9a-f]+)$");
+  private static final Pattern BARS = Pattern.compile("(?m)^# bars (\\S+) ([0-9]{1,18}) \\[(.*)]$");
 
   private final Path path;
   private @Nullable ConfigRecord saved;
@@ -158,7 +159,26 @@ public final class InForceFile {
             .mapToLong(it -> Long.parseLong(it.group(1)))
             .max()
             .orElse(0),
-        count.map(it -> Integer.valueOf(it.text())).orElse(0));
+        count.map(it -> Integer.valueOf(it.text())).orElse(0),
+        BARS.matcher(text)
+            .results()
+            .map(InForceFile::barsIn)
+            .reduce(RecalledBars.NONE, RecalledBars::plus));
+  }
+
+  private static String lineOf(Region home, RecalledBars.Bars bars) {
+    var names = bars.regions().stream().map(Region::name).sorted().toList();
+    return "# bars " + home + " " + bars.orderedAt() + " " + names + "\n";
+  }
+
+  private static RecalledBars barsIn(MatchResult line) {
+    var regions =
+        Stream.of(line.group(3).split(", "))
+            .filter(name -> !name.isEmpty())
+            .map(Region::new)
+            .collect(Collectors.toUnmodifiableSet());
+    var bars = new RecalledBars.Bars(Long.parseLong(line.group(2)), regions);
+    return new RecalledBars(Map.of(new Region(line.group(1)), bars));
   }
 
   /**
@@ -218,6 +238,7 @@ public final class InForceFile {
             "# Written by Lantern: what this folder keeps. Do not edit it, or serve with it.\n");
     if (!record.isKnown()) text.append(ASSUMED + "\n");
     text.append("# version " + record.version() + "\n");
+    record.recalled().byHome().forEach((home, bars) -> text.append(lineOf(home, bars)));
     return text + new Yaml().dump(top);
   }
 }

@@ -138,7 +138,11 @@ final class KnownSettings {
     var ours = record.isKnown() ? of(own) : lastOfOwn();
     var before = new ConfigChange(withoutRemoved(record, file), file).held();
     boolean yields = yieldsTo(ours, record);
-    var lists = lists(before, file, record, ours);
+    var recalled =
+        believed.keySet().stream()
+            .map(home -> RecalledBars.in(of(home), home))
+            .reduce(record.recalled(), RecalledBars::plus);
+    var lists = lists(before, file, record, ours, recalled);
     boolean setsTimes = of(own).exist() || (ours.exist() && record.basis() != Basis.LOST);
     BinaryOperator<Duration> time =
         (logged, had) -> (setsTimes && yields) || logged.compareTo(had) > 0 ? logged : had;
@@ -154,11 +158,13 @@ final class KnownSettings {
             && (record.basis() != Basis.LOST
                 || believed.keySet().containsAll(next.topology().regions()));
     boolean isConfirmed = of(own).exist() && (record.isKnown() || hasHeardAll);
+    var held = new ConfigChange(next, file).held();
     return new ConfigRecord(
-        new ConfigChange(next, file).held(),
+        held,
         isConfirmed ? Basis.CONFIRMED : record.basis(),
         isConfirmed ? obeyedVersion(record, file) : record.version(),
-        record.narrowings());
+        record.narrowings(),
+        recalled.within(held.topology()));
   }
 
   /** What is in force and has yet to reach the log gives way to it only on an order. */
@@ -196,7 +202,8 @@ final class KnownSettings {
    * Outside the home, admitting a region takes the file too, and so does barring one by a log that
    * has had no order or has gone back. The home may have been restored.
    */
-  private Residency lists(Config before, Config file, ConfigRecord record, HomeSettings ours) {
+  private Residency lists(
+      Config before, Config file, ConfigRecord record, HomeSettings ours, RecalledBars recalled) {
     var had = before.residency();
     Function<Region, HomeSettings> logged = home -> home.equals(own) ? ours : of(home);
     boolean yields = yieldsTo(ours, record);
@@ -213,6 +220,16 @@ final class KnownSettings {
           var settings = logged.apply(home);
           boolean wasAllowed = had.allows(region, home);
           boolean isWanted = file.residency().allows(region, home);
+          if (recalled.bars(region, home)) {
+            long barredAt = recalled.orderedAt(home);
+            boolean logLacksTheOrder = settings.orderedAt() < barredAt;
+            if (logLacksTheOrder && !isWanted) return false;
+            boolean isLogNew =
+                home.equals(own)
+                    ? !settings.exist() && !record.isKnown()
+                    : !wasAllowed && isRebuiltSince(barredAt, settings);
+            if (isLogNew) return false;
+          }
           if (!settings.exist()) return wasAllowed;
           if (home.equals(own) && of(own).regions().containsKey(region))
             return settings.allows(region);
@@ -229,6 +246,11 @@ final class KnownSettings {
                 ? logged.apply(home).hasList() || (home.equals(own) && hasUnloggedList)
                 : had.hasList(home),
         region -> Stream.of(had, file.residency()).anyMatch(it -> it.writeOnly().contains(region)));
+  }
+
+  /** For a log that admits a region which it had barred. Only a new one needs no order for that. */
+  private static boolean isRebuiltSince(long barredAt, HomeSettings log) {
+    return log.orderedAt() <= barredAt && barredAt < log.version();
   }
 
   private boolean isOrdered(Region home) {

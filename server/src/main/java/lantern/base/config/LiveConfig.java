@@ -330,9 +330,15 @@ public final class LiveConfig implements Supplier<Config> {
       // No entry can remove these. Below level 3, a dead region would hold that level back for
       // good.
       Predicate<Region> isUnlogged = it -> file.in(it).isEmpty() && !log.regions().containsKey(it);
+      // A rebuilt home's log may already admit a region, and then has nothing to commit either.
+      var recalled = decided.recalled().within(file.topology());
       var ordered =
           new ConfigRecord(
-              decided.config().without(isUnlogged), decided.basis(), 0, decided.narrowings());
+              decided.config().without(isUnlogged),
+              decided.basis(),
+              0,
+              decided.narrowings(),
+              recalled);
       decided = known.obeyedBy(ordered, file);
     }
     var voters = get().topology().replicas(region).stream().filter(subject.voters()::contains);
@@ -349,6 +355,10 @@ public final class LiveConfig implements Supplier<Config> {
     new SettingsDraft(region, known.of(region), record.config())
         .unlisted()
         .forEach(it -> all.add(ConfigChange.removal(it)));
+    var topology = record.config().topology();
+    if (known.of(region).keepers().stream()
+        .anyMatch(it -> topology.has(it) && !topology.keeps(it, region)))
+      all.add(narrowing(region) + "other replicas recall that order, and the home's log lacks it");
     if (!new ConfigChange(stored, record.config()).removedRegions().isEmpty())
       all.add("an order is not recorded, since in-force.yaml cannot be written; mend the disk");
     return all;

@@ -2,6 +2,7 @@ package lantern.base.config;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -36,14 +37,27 @@ public record PeerConfig(
     return record.config();
   }
 
+  HomeSettings wordOn(Region home) {
+    return logs.stream()
+        .filter(it -> it.home().equals(home))
+        .map(LoggedSettings::settings)
+        .findFirst()
+        .orElse(HomeSettings.NONE);
+  }
+
+  /**
+   * Its record, with the times of that home. Once logs have settings each home has its own times,
+   * so this is empty if it has not heard those.
+   */
+  Optional<ConfigRecord> recordFor(Region home) {
+    if (region.equals(home)) return Optional.of(record);
+    var word = wordOn(home);
+    if (!word.exist()) return Optional.of(record).filter(it -> it.version() == 0);
+    return Optional.of(record.withTimes(word.retention(), word.maxHold()));
+  }
+
   /** What it would make of its home's settings with no order. */
   HomeSettings wish() {
-    var logged =
-        logs.stream()
-            .filter(it -> it.home().equals(region))
-            .map(LoggedSettings::settings)
-            .findFirst()
-            .orElse(HomeSettings.NONE);
-    return new SettingsDraft(region, logged, file).grown(config());
+    return new SettingsDraft(region, wordOn(region), file).grown(config());
   }
 }

@@ -84,7 +84,8 @@ record SettingsDraft(Region home, HomeSettings logged, Config file) {
         Map.copyOf(regions),
         hasList,
         newest,
-        orderedOver);
+        orderedOver,
+        logged.orderedAt());
   }
 
   private Map<Region, Boolean> regionsOf(Config config) {

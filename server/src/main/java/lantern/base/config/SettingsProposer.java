@@ -1,9 +1,11 @@
 package lantern.base.config;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -19,6 +21,10 @@ final class SettingsProposer {
   private final Region home;
   private final AtomicReference<@Nullable Config> arrived = new AtomicReference<>();
   private final Map<ReplicaId, HomeSettings> neighboursWishes = new HashMap<>();
+
+  /** The replicas of other regions that keep this home, by their own records. */
+  private final Set<ReplicaId> keepers = new HashSet<>();
+
   private @Nullable Config orderedFile;
   private @Nullable HomeSettings orderedFrom;
   private int reviewsLeft;
@@ -33,7 +39,12 @@ final class SettingsProposer {
   }
 
   void hear(List<PeerConfig> answers) {
-    for (var it : answers) if (it.region().equals(home)) neighboursWishes.put(it.id(), it.wish());
+    for (var it : answers) {
+      if (it.region().equals(home)) neighboursWishes.put(it.id(), it.wish());
+      else if (it.record().isKnown() && it.config().topology().keeps(it.region(), home))
+        keepers.add(it.id());
+      else keepers.remove(it.id());
+    }
   }
 
   /** Whether an order for that file has come lately. Ask once in each review. */
@@ -68,9 +79,18 @@ final class SettingsProposer {
             .filter(id -> id.equals(self.id()) || wish.equals(neighboursWishes.get(id)))
             .count();
     boolean wouldNarrow =
-        !self.record().isKnown() && !former.keepers().stream().allMatch(wish::allows);
+        self.record().isKnown()
+            ? barsAKeeper(wish, self.file())
+            : !former.keepers().stream().allMatch(wish::allows);
     boolean isAgreed =
         wish.exist() ? 2 * agreeing > voters.size() : agreeing == voters.size() && !wouldNarrow;
     return Optional.of(wish).filter(_ -> isAgreed && self.record().basis() != Basis.LOST);
+  }
+
+  /** Release 0.6.0 widens a list with no order, while this one leaves the same change pending. */
+  private boolean barsAKeeper(HomeSettings wish, Config file) {
+    return file.replicas().stream()
+        .filter(it -> keepers.contains(it.id()))
+        .anyMatch(it -> file.residency().allows(it.region(), home) && !wish.allows(it.region()));
   }
 }

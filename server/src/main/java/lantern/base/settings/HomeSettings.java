@@ -21,6 +21,7 @@ import lantern.base.peer.WireWriter;
  * @param hasList whether every other region is barred too
  * @param removals the regions that orders have removed, each with the version that last had it
  * @param orderedOver the version that the latest order replaced, or 0 if there has been no order
+ * @param orderedAt the version that this order made, or 0
  */
 public record HomeSettings(
     long version,
@@ -30,11 +31,12 @@ public record HomeSettings(
     Map<Region, Boolean> regions,
     boolean hasList,
     Map<Region, Long> removals,
-    long orderedOver) {
+    long orderedOver,
+    long orderedAt) {
 
   /** Those of a log that has none yet. They restrict nothing. */
   public static final HomeSettings NONE =
-      new HomeSettings(0, 0, Duration.ZERO, Duration.ZERO, Map.of(), false, Map.of(), 0);
+      new HomeSettings(0, 0, Duration.ZERO, Duration.ZERO, Map.of(), false, Map.of(), 0, 0);
 
   public boolean exist() {
     return version > 0;
@@ -53,8 +55,9 @@ public record HomeSettings(
   }
 
   public HomeSettings numbered(long next) {
+    long nextOrderedAt = orderedOver == Math.max(1, version) ? next : orderedAt;
     return new HomeSettings(
-        next, lanes, retention, maxHold, regions, hasList, removals, orderedOver);
+        next, lanes, retention, maxHold, regions, hasList, removals, orderedOver, nextOrderedAt);
   }
 
   public static HomeSettings read(WireReader in) {
@@ -68,6 +71,7 @@ public record HomeSettings(
                 read(in, in::flag),
                 in.flag(),
                 read(in, in::count),
+                in.count(),
                 in.count()));
   }
 
@@ -82,7 +86,7 @@ public record HomeSettings(
           out.number(version).number(lanes).number(retention.toMillis()).number(maxHold.toMillis());
           write(out, regions, out::flag);
           write(out.flag(hasList), removals, out::number);
-          out.number(orderedOver);
+          out.number(orderedOver).number(orderedAt);
         });
   }
 

@@ -18,6 +18,8 @@ import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
 import lantern.base.config.InForceFile;
 import lantern.base.config.PeerConfig;
+import lantern.base.config.RecalledBars;
+import lantern.base.config.RecalledBars.Bars;
 import lantern.base.settings.HomeSettings;
 import lantern.base.settings.LoggedSettings;
 import org.junit.jupiter.api.Test;
@@ -38,8 +40,11 @@ class InForceQuestionsTest {
         host -> {
           throw new UnknownHostException(host);
         };
-    var record = new ConfigRecord(theirs, ConfigRecord.Basis.ASSUMED, 7, 2);
     var west = theirs.replica(B).region();
+    var north = new Region("north");
+    var bars =
+        Map.of(west, new Bars(5, Set.of(north, new Region("south"))), north, new Bars(6, Set.of()));
+    var record = new ConfigRecord(theirs, ConfigRecord.Basis.ASSUMED, 7, 2, new RecalledBars(bars));
     var settings =
         new HomeSettings(
             7,
@@ -48,8 +53,9 @@ class InForceQuestionsTest {
             theirs.maxHold(),
             Map.of(west, true),
             true,
-            Map.of(new Region("north"), 3L),
-            3);
+            Map.of(north, 3L),
+            3,
+            5);
     var told =
         new PeerConfig(
             B,

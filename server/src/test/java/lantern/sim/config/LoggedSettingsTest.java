@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
@@ -19,6 +18,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
+import lantern.base.config.RecalledBars;
 import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
@@ -110,7 +110,6 @@ class LoggedSettingsTest {
   }
 
   @Test
-  @KnownBug("restored-home-reopens-a-list")
   void aRegionThatIsRestoredWithItsHomeStaysBarredWhileAnotherRecallsTheOrder() {
     start(first);
     var narrow = first.with(nowhere);
@@ -122,7 +121,6 @@ class LoggedSettingsTest {
   }
 
   @Test
-  @KnownBug("rebuilt-home-applies-a-pending-widening")
   void aRebuiltHomeWidensNothingThoughNobodyRecallsItsLog() {
     startWithAnEmptyList();
     give(first);
@@ -131,7 +129,58 @@ class LoggedSettingsTest {
     world.machines.subList(3, 5).forEach(it -> files.start(it, first));
     voters.forEach(it -> files.startWithNoRecord(it.wipe(), first));
     world.runFor(ofSeconds(20));
+    assertInForce(first.with(nowhere));
+  }
+
+  @Test
+  void norDoesOneThatNobodyAnswers() {
+    startWithAnEmptyList();
+    give(first);
+    world.judge.historyIsLost = true;
+    var answers = world.machines.subList(3, 5).stream().map(files::silence).toList();
+    voters.forEach(Machine::wipe);
+    voters.forEach(it -> files.startWithNoRecord(it, first));
+    files.forgetLog(home);
+    world.runUntil("the home has settings", () -> files.logged(home).exist());
+    answers.forEach(Runnable::run);
+    world.runFor(ofSeconds(20));
     assertEquals(nowhere, files.inForce(abroad).config().residency());
+    files.applyUntilDone(first);
+    world.runFor(ofSeconds(10));
+    assertInForce(first);
+  }
+
+  @Test
+  void anOrderIsRecalledAcrossARestartAndAChangeOfTheRestoredLog() {
+    start(first);
+    var narrow = files.listing(world.machines, ofHours(1)).with(nowhere);
+    var restoreHome = backUp(voters, narrow);
+    var restoreAbroad = backUp(List.of(abroad), narrow);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    world.machines.forEach(Machine::kill);
+    files.start(world.machines.get(3), narrow);
+    files.forgetLog(home);
+    restoreHome.run();
+    restoreAbroad.run();
+    assertInForce(narrow);
+    assertFalse(files.isApplied(narrow));
+    files.applyUntilDone(narrow);
+    assertFalse(files.logged(home).allows(abroad.region));
+  }
+
+  @Test
+  void aDrillsOrderBarsNobodyNowOrUnderALaterFile() {
+    start(first);
+    var narrow = first.with(nowhere);
+    var bars = new RecalledBars.Bars(Integer.MAX_VALUE, Set.of(abroad.region));
+    var drilled =
+        new ConfigRecord(
+            narrow, ConfigRecord.Basis.KNOWN, 0, 0, new RecalledBars(Map.of(home, bars)));
+    files.start(voters.getLast().kill(), first, drilled);
+    world.runFor(ofSeconds(15));
+    give(narrow);
+    assertInForce(first);
   }
 
   @Test
@@ -218,6 +267,31 @@ class LoggedSettingsTest {
     give(first);
     files.applyUntilDone(first);
     assertTrue(files.logged(home).exist());
+  }
+
+  @Test
+  void norDoTheyBarARegionThatAnOlderReleaseHasAdmitted() {
+    startBelowTheLevel();
+    voters.forEach(it -> files.start(it.kill(), first, ConfigRecord.known(first.with(nowhere))));
+    world.runFor(ofSeconds(10));
+    finishTheUpgrade();
+    assertTrue(files.logged(home).allows(abroad.region));
+    files.applyUntilDone(first);
+    assertTrue(files.logged(home).exist());
+  }
+
+  @Test
+  void aLostRecordTakesNoTimeThatOnlyOtherHomesHaveOrdered() {
+    start(first);
+    var shorter = files.listing(world.machines, ofMinutes(5));
+    give(shorter);
+    files.apply(shorter, world.machines.subList(0, 4));
+    world.runFor(ofSeconds(10));
+    abroad.kill();
+    world.runFor(ofSeconds(10));
+    var onDisk = Set.copyOf(world.topology.regions());
+    files.start(abroad, shorter, ConfigRecord.lost(shorter, abroad.region, onDisk));
+    assertEquals(first, files.inForce(abroad).config());
   }
 
   @Test
