@@ -8,7 +8,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [Forming on an order](forming-on-an-order.md)
 - [Settings in the log](settings-in-the-log.md)
-- [Mutants that survive](mutants-that-survive.md)
+- [Mutants that survived](mutants-that-survived.md)
 - [One judge of witnesses](one-judge-of-witnesses.md)
 - [Histories that look alike](histories-that-look-alike.md)
 - [Seals](seals.md)

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -97,6 +98,10 @@ class SnapshotTest {
       world.runFor(ofMillis(millis));
 
       (millis % 20 == 0 ? absent.kill() : absent.cutPower()).start();
+      assertFalse(
+          world.time.run(
+              ofSeconds(2).toNanos(), () -> absent.logs.get(lane).hardState().isSuspect()),
+          "it takes itself for a lost disk");
 
       assertEpochIsKept();
     }

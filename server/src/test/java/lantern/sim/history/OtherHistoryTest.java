@@ -232,6 +232,7 @@ class OtherHistoryTest {
     assertTrue(first.logs.get(lane).firstPosition() > far.logs.get(lane).committedThrough() + 1);
 
     mend.run();
+    assertTheWitnessKeepsItsCopyWhileTheEpochLasts();
     world.settle();
 
     assertNotEquals(lost.epoch(), epochAt(far));
@@ -254,9 +255,17 @@ class OtherHistoryTest {
     neighbours.forEach(it -> assertTrue(it.logs.get(lane).firstPosition() > witnessed + 1));
 
     far.start();
+    assertTheWitnessKeepsItsCopyWhileTheEpochLasts();
     world.runFor(ofSeconds(10)).settle();
 
     assertNotEquals(lost.epoch(), epochAt(far));
+  }
+
+  /** Else its viewers would be given the other history's events under the old cursors. */
+  private void assertTheWitnessKeepsItsCopyWhileTheEpochLasts() {
+    var held = far.logs.get(lane).last();
+    world.runUntil("its copy changes", () -> far.logs.get(lane).last().chain() != held.chain());
+    assertNotEquals(held.epoch(), epochAt(first));
   }
 
   /** Gives the dead epoch. The snapshot is longer than the history that replaced it. */
@@ -273,6 +282,15 @@ class OtherHistoryTest {
   @Test
   void aSnapshotDoesNotBringADeadEpochBack() {
     var dead = goBackToADeadEpoch();
+
+    assertNotEquals(dead, store(first.start()).epoch());
+  }
+
+  /** The witness has forgotten the dead epoch, and holds only the one that replaced it. */
+  @Test
+  void norIfTheWitnessHasRestartedSince() {
+    var dead = goBackToADeadEpoch();
+    far.kill().start();
 
     assertNotEquals(dead, store(first.start()).epoch());
   }

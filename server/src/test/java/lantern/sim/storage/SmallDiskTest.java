@@ -297,6 +297,8 @@ class SmallDiskTest {
     world.runUntil("it trims", () -> log.firstPosition() > log.last().expiredThrough() + 1);
     world.runFor(ofMillis(10));
     small.kill().start();
+    world.runFor(ofMillis(200));
+    assertFalse(small.process.lanes.getFirst().index().lacksItsStart());
     assertAllIsWellAfter(RETENTION.plus(TO_ERASE));
   }
 
