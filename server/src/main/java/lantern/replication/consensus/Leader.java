@@ -30,6 +30,11 @@ import lantern.replication.consensus.RaftMessage.Ack;
 final class Leader implements Role, Appender {
   private static final System.Logger LOG = System.getLogger(Leader.class.getName());
   private static final long NO_OP_NANOS = MILLISECONDS.toNanos(100);
+  private static final long AWAIT_BATCH_NANOS = 3 * NO_OP_NANOS;
+
+  /** Under half of the silence after which a home counts as lost. */
+  private static final long AWAIT_BATCH_MAX_NANOS = 3 * AWAIT_BATCH_NANOS;
+
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(20);
   private static final long FIRST_REVIEW_NANOS = MILLISECONDS.toNanos(800);
 
@@ -62,6 +67,12 @@ final class Leader implements Role, Appender {
   private boolean isSpare;
   private boolean isConfigurationDue;
   private boolean batchWaits;
+
+  /**
+   * A batch cannot be numbered until the entry before it is applied. On a slow host each no-op
+   * entry could be followed by the next before that, so each that overtakes a batch lengthens this.
+   */
+  private long awaitBatchNanos = AWAIT_BATCH_NANOS;
 
   private Leader(Group group, long nowNanos) {
     this.group = group;
@@ -156,7 +167,11 @@ final class Leader implements Role, Appender {
   @Override
   public void speak(long nowNanos) {
     if (!ownsLog()) return;
-    if (mayWrite() && nowNanos >= noOpAtNanos()) noOp(written.epoch(), nowNanos);
+    if (mayWrite() && nowNanos >= noOpAtNanos()) {
+      noOp(written.epoch(), nowNanos);
+      awaitBatchNanos =
+          Math.min(AWAIT_BATCH_NANOS + (batchWaits ? awaitBatchNanos : 0), AWAIT_BATCH_MAX_NANOS);
+    }
     fanout.speak(asOfNanos, !batchWaits, nowNanos);
     if (isCommitted()) handover.speak(nowNanos);
   }
@@ -379,7 +394,7 @@ final class Leader implements Role, Appender {
    * the last commit, or slow commits would leave no room for a batch between two no-op entries.
    */
   private long noOpAtNanos() {
-    long waitNanos = batchWaits ? 3 * NO_OP_NANOS : NO_OP_NANOS / 2;
+    long waitNanos = batchWaits ? awaitBatchNanos : NO_OP_NANOS / 2;
     return Math.ceilDiv(committedAtNanos + waitNanos, NO_OP_NANOS) * NO_OP_NANOS;
   }
 }

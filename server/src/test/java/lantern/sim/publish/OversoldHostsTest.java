@@ -8,8 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.sim.Feeds;
 import lantern.sim.Settings;
@@ -19,8 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Every process runs for a quarter of the time, and its threads wait up to 150 ms for that. */
 class OversoldHostsTest {
   @Test
-  @KnownBug("slow-hosts-store-nothing")
-  void aHomeGoesOnStoringSomeOfASmallLoad() {
+  void aHomeGoesOnStoringMostOfASmallLoad() {
     var feeds = new Feeds(Settings.of(3, 3, 3).withLanes(4), LISBON, VIRGINIA, SYDNEY);
     try (var world = feeds.loadUnevenly(300_000).world) {
       var home = world.in(LISBON);
@@ -36,9 +33,8 @@ class OversoldHostsTest {
       }
       feeds.run(5);
 
-      assertTrue(
-          outcomes.stream().anyMatch(Outcome.Stored.class::isInstance),
-          "in 10 s it gave only " + Set.copyOf(outcomes));
+      long stored = outcomes.stream().filter(Outcome.Stored.class::isInstance).count();
+      assertTrue(stored > 50, stored + " of 100 were stored");
     }
   }
 }
