@@ -25,9 +25,13 @@ final class TopicThrottle {
   /** Likewise, for one project. */
   private static final int SHORT_OF_ROOM_BYTES = 32 << 10;
 
-  /** By the topic's hash: one topic in this many shares a flooded one's fate. */
+  /** Past this, a slot's topics are counted one by one. */
+  private static final int SLOT_BYTES = 16 << 10;
+
+  /** By the topic's hash, so that the many quiet topics take no memory of their own. */
   private final int[] storedBytes = new int[1 << 13];
 
+  private final Map<Topic, Integer> storedBytesByBusyTopic = new HashMap<>();
   private final Map<String, Integer> storedBytesByProject = new HashMap<>();
 
   private boolean charged;
@@ -46,6 +50,7 @@ final class TopicThrottle {
     if (nowNanos < windowEndNanos) return;
     windowEndNanos = nowNanos + WINDOW_NANOS;
     if (charged) Arrays.fill(storedBytes, 0);
+    storedBytesByBusyTopic.clear();
     storedBytesByProject.clear();
     charged = false;
   }
@@ -56,7 +61,7 @@ final class TopicThrottle {
             && storedBytesByProject.getOrDefault(topic.project(), 0) >= SHORT_OF_ROOM_BYTES)) {
       return Optional.of(Outcome.Refused.NO_DISK_SPACE);
     }
-    int stored = storedBytes[slot(topic)];
+    int stored = storedBytesByBusyTopic.getOrDefault(topic, 0);
     boolean isFlooded =
         stored >= USUAL_BYTES
             || (stored >= BACKLOGGED_BYTES
@@ -65,7 +70,12 @@ final class TopicThrottle {
   }
 
   void charge(Topic topic, int bytes) {
-    storedBytes[slot(topic)] += bytes;
+    int slot = slot(topic);
+    int stored =
+        bytes
+            + (storedBytesByBusyTopic.get(topic) instanceof Integer own ? own : storedBytes[slot]);
+    if (stored > SLOT_BYTES) storedBytesByBusyTopic.put(topic, stored);
+    else storedBytes[slot] = stored;
     if (room == Room.SHORT) storedBytesByProject.merge(topic.project(), bytes, Integer::sum);
     charged = true;
   }
