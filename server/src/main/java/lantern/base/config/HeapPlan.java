@@ -50,8 +50,8 @@ public final class HeapPlan {
     /** The last moments' entries, which neighbours and gateways are about to ask for. */
     RECENT_ENTRIES(50, 0, 512),
     LOADED_ENTRIES(10, 0, 32),
-    /** Bloom filters, which tell without a read that a topic is not on disk. */
-    FILTERS(15, 0, UNCAPPED),
+    /** Set aside for what finds a topic's block on disk: 12 bytes for every 170 idle topics. */
+    HEAD_BLOCKS(15, 0, UNCAPPED),
     /** The replay index's runs that are not yet on disk. */
     RUNS(80, 0, 1024),
     /** Requests that wait for an idle topic's number to be read. */

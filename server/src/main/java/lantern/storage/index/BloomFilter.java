@@ -6,6 +6,7 @@ package lantern.storage.index;
  */
 final class BloomFilter {
   static final int WORDS = 32;
+  static final int BYTES = WORDS * Long.BYTES;
 
   private static final int LINE_WORDS = 8;
   private static final int BITS_TO_NAME_A_BIT = 6;
@@ -18,11 +19,13 @@ final class BloomFilter {
     for (int i = 0; i < LINE_WORDS; i++) words[line + i] |= bitOf(bits, i);
   }
 
-  static boolean mayHold(long[] words, int start, long digestLow) {
+  /** Tests the filter at that address of {@link NativeMemory}. */
+  static boolean mayHold(long address, long digestLow) {
     long bits = spread(digestLow);
-    int line = start + lineOf(bits);
+    long line = address + (long) lineOf(bits) * Long.BYTES;
     long missing = 0;
-    for (int i = 0; i < LINE_WORDS; i++) missing |= bitOf(bits, i) & ~words[line + i];
+    for (int i = 0; i < LINE_WORDS; i++)
+      missing |= bitOf(bits, i) & ~NativeMemory.load(line + (long) i * Long.BYTES);
     return missing == 0;
   }
 

@@ -11,7 +11,6 @@ import lantern.base.batch.TopicDigest;
 import lantern.base.log.Checksum;
 import lantern.storage.disk.ReadFailure;
 import lantern.storage.disk.Volume;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Heads on disk, sorted by rank, which is the top of the digest. The file never changes. Safe on
@@ -52,8 +51,8 @@ final class HeadsFile {
   private final int[] checksums;
   private final AtomicLong filterBytesLeft;
 
-  /** An array for each stripe. Null if there was no room, so that every lookup takes a read. */
-  private volatile long @Nullable [][] filters;
+  /** Their address. NULL if there was no room, so that every lookup takes a read. */
+  private long filters = NativeMemory.NULL;
 
   /** The last block for which the device gave an error, or -1 once it has been read again. */
   private volatile int failedBlock = -1;
@@ -79,7 +78,7 @@ final class HeadsFile {
     long wanted = file.filterBytes();
     long needed = wanted - freedBytes;
     if (filterBytesLeft.getAndUpdate(left -> left < needed ? left : left - wanted) >= needed) {
-      file.filters = new long[Math.ceilDiv(file.firstRanks.length, STRIPE_BLOCKS)][];
+      file.filters = NativeMemory.zeroed(wanted);
     }
     try {
       file.readSummaries();
@@ -152,15 +151,16 @@ final class HeadsFile {
   /** Gives their memory to other files. This one can still be read. */
   synchronized void dropFilters() {
     filterBytesLeft.addAndGet(heldFilterBytes());
-    filters = null;
+    NativeMemory.free(filters);
+    filters = NativeMemory.NULL;
   }
 
-  long heldFilterBytes() {
-    return filters == null ? 0 : filterBytes();
+  synchronized long heldFilterBytes() {
+    return filters == NativeMemory.NULL ? 0 : filterBytes();
   }
 
   private long filterBytes() {
-    return (long) firstRanks.length * BloomFilter.WORDS * Long.BYTES;
+    return (long) firstRanks.length * BloomFilter.BYTES;
   }
 
   private void readSummaries() throws IOException {
@@ -171,22 +171,30 @@ final class HeadsFile {
       var in = read(offsetOf(first) + (long) blocks * BLOCK_BYTES, blocks * SUMMARY_BYTES);
       checksum = chain(checksum, in);
       var words = in.asLongBuffer();
-      long[] filter = new long[blocks * BloomFilter.WORDS];
+      long[] filter = new long[BloomFilter.WORDS];
       for (int i = 0; i < blocks; i++) {
         firstRanks[first + i] = words.get();
         checksums[first + i] = (int) words.get();
-        words.get(filter, i * BloomFilter.WORDS, BloomFilter.WORDS);
+        words.get(filter);
+        keepFilter(first + i, filter);
       }
-      if (filters instanceof long[][] kept) kept[stripe] = filter;
     }
     if (checksum != id.checksum) throw new ReadFailure.Damaged(name + " is damaged");
   }
 
-  private boolean mayHold(int block, TopicDigest topic) {
-    var kept = filters;
-    return kept == null
-        || BloomFilter.mayHold(
-            kept[block / STRIPE_BLOCKS], block % STRIPE_BLOCKS * BloomFilter.WORDS, topic.low());
+  private void keepFilter(int block, long[] words) {
+    if (filters == NativeMemory.NULL) return;
+    for (int i = 0; i < words.length; i++)
+      NativeMemory.store(filterOf(block) + (long) i * Long.BYTES, words[i]);
+  }
+
+  /** The lock keeps another thread from freeing the filters meanwhile. */
+  private synchronized boolean mayHold(int block, TopicDigest topic) {
+    return filters == NativeMemory.NULL || BloomFilter.mayHold(filterOf(block), topic.low());
+  }
+
+  private long filterOf(int block) {
+    return filters + (long) block * BloomFilter.BYTES;
   }
 
   /** The last block that starts below the rank, or the first of all. */

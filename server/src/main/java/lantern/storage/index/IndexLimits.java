@@ -11,7 +11,7 @@ import lantern.storage.replay.Replayer;
  * How much of the machine the indexes may use.
  *
  * @param topicsInMemory well before this many, the heads of idle topics go to disk
- * @param filterBytes on the heap, to tell without a read that a topic is not on disk
+ * @param filterBytes outside the heap, to tell without a read that a topic is not on disk
  * @param tapBytes uncompressed, that a tap has been given and has not yet taken
  * @param runsBytes of all lanes' runs that are not yet on disk. While the disk keeps up, they take
  *     a fifth of it
@@ -57,18 +57,20 @@ public record IndexLimits(
         bytes);
   }
 
-  /** By default the heap is 40% of the memory, and keys and heads get an eighth each. */
+  /** By default the heap is 40% of the memory. Keys and heads get an eighth each, filters 5%. */
   public static IndexLimits ofThisMachine() {
-    var plan = HeapPlan.ofThisReplica();
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return of(HeapPlan.ofThisReplica(), system.getTotalMemorySize());
+  }
+
+  static IndexLimits of(HeapPlan plan, long memoryBytes) {
     long heapBytes = plan.heapBytes();
-    long memoryBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long tableBytes = Math.clamp((memoryBytes - heapBytes) / 4, heapBytes / 32, heapBytes * 5 / 16);
     long entries = tableBytes / DigestTable.MAX_ENTRY_BYTES;
     return new IndexLimits(
         entries,
         entries,
-        plan.bytes(Budget.FILTERS),
+        tableBytes * 2 / 5,
         plan.bytes(Budget.TAPS) / plan.shards(),
         plan.bytes(Budget.RUNS),
         plan.bytes(Budget.HEAD_READS),
