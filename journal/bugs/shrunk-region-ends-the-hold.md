@@ -1,13 +1,13 @@
-# A column that is split off ends the hold of a region that has yet to restart in fewer columns
+# A split ended the hold of a region that had shrunk and not yet restarted
 
-This bug is open.
+**Found by** a model that tested [the fix for a lost column](lost-column-of-one-lane-ends-the-hold.md).
 
-**Found by** a model that was testing [the fix for a lost column](lost-column-of-one-lane-ends-the-hold.md) on real processes.
+**How it showed.** The only column that kept a home was split off for longer than `retention`, and viewers on the majority were reset.
 
-**How it shows.** Sydney shrinks from 16 replicas to 15, and runs in two columns until its rolling restart. One column alone keeps Lisbon's only lane. If that column is split from the majority for longer than `retention`, viewers on the majority are reset, well within `max_hold`.
+**Cause.** The home worked out the region's columns from its own config file. A region keeps its columns until it restarts.
 
-**Cause.** The home takes the region's columns from its own config file, which already gives it one.
+**Fix.** The puller decides, by the columns that it runs in. On the smaller side of a split it reports only the lane's first entry as received, if some column keeps no lane of that home. The home's own rule is gone.
 
-**Not built.** Each report could say how many columns its sender runs in.
+**Test.** `HoldEvidenceTest.norIfTheHomesFileGivesThatRegionFewerColumnsThanItRunsIn`.
 
-**Test.** The marked one in `HoldEvidenceTest`.
+**Cost.** The home now takes such a region for one that is heard and gets no further. So a new hold starts after each `max_hold`, as for any slow region.

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Arrays;
 import java.util.List;
 import lantern.base.cluster.Region;
-import lantern.base.cluster.Topology;
 import lantern.base.log.RegionRoom;
 import lantern.replication.relay.message.Bulletin;
 import lantern.replication.relay.state.HomeLanes;
@@ -15,7 +14,6 @@ final class News {
   private static final long TELL_EVERY_NANOS = MILLISECONDS.toNanos(400);
 
   private final Region region;
-  private final Topology topology;
   private final List<LaneRelay> homeLanes;
   private final HomeLanes home;
 
@@ -24,9 +22,8 @@ final class News {
 
   private long tellAtNanos;
 
-  News(Region region, Topology topology, List<LaneRelay> homeLanes, HomeLanes home, long nowNanos) {
+  News(Region region, List<LaneRelay> homeLanes, HomeLanes home, long nowNanos) {
     this.region = region;
-    this.topology = topology;
     this.homeLanes = homeLanes;
     this.home = home;
     this.toldThroughNanos = new long[homeLanes.size()];
@@ -47,17 +44,8 @@ final class News {
       toldThroughNanos[id.number()] = bulletin.atNanos();
       var shown = lane.localLane().inPresentEpoch(bulletin.shownMark(), bulletin.atNanos());
       home.heardOfEpoch(id, shown);
-      if (bulletin.side().isMajority() || doesEachColumnKeepALane()) {
-        home.heard(region, id, shown, roomOf(bulletin), nowNanos);
-      }
+      home.heard(region, id, shown, roomOf(bulletin), nowNanos);
     }
-  }
-
-  /** If not, the larger side of a split may have no puller to outrank the smaller side's. */
-  private boolean doesEachColumnKeepALane() {
-    var indexes =
-        homeLanes.stream().map(it -> topology.columnIndex(region, it.localLane().id())).toList();
-    return topology.columns(region).stream().allMatch(it -> indexes.stream().anyMatch(it::keeps));
   }
 
   /** One disk never ends another home's hold, even if it is all that its region has. */

@@ -135,8 +135,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     news.keySet().retainAll(topology.regionsKeeping(region));
     for (var other : topology.regionsKeeping(region)) {
       if (other.equals(region)) continue;
-      news.computeIfAbsent(
-          other, _ -> new News(other, topology, homeLanes, context.home(), nowNanos));
+      news.computeIfAbsent(other, _ -> new News(other, homeLanes, context.home(), nowNanos));
     }
   }
 
@@ -221,6 +220,11 @@ public final class Relay implements Endpoint, Wan.Listener {
   /** Says whether gateways can take another home's lane. Until then it counts as not received. */
   public void setWithinReach(LaneId lane, boolean isWithinReach) {
     lane(lane).intake().setWithinReach(isWithinReach);
+  }
+
+  /** Says whether some column of this region keeps no lane of that lane's home. */
+  public void setHiddenFromAColumn(LaneId lane, boolean isHidden) {
+    lane(lane).intake().setHiddenFromAColumn(isHidden);
   }
 
   /** Stops copying a lane that is about to be deleted. False while this replica still pulls it. */

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.Topology;
@@ -53,7 +52,6 @@ class HoldEvidenceTest {
   }
 
   @Test
-  @KnownBug("shrunk-region-ends-the-hold")
   void norIfTheHomesFileGivesThatRegionFewerColumnsThanItRunsIn() {
     create(Settings.of(1, 5).inColumns());
     var home = world.machines.getFirst();

@@ -71,6 +71,7 @@ public final class Intake {
 
   private long reunitedAtNanos;
   private boolean isWithinReach;
+  private boolean isHiddenFromAColumn;
 
   public Intake(
       RelayContext context,
@@ -104,6 +105,10 @@ public final class Intake {
 
   public void setWithinReach(boolean isWithinReach) {
     this.isWithinReach = isWithinReach;
+  }
+
+  public void setHiddenFromAColumn(boolean isHidden) {
+    isHiddenFromAColumn = isHidden;
   }
 
   /** Whether another region still owes this replica anything. */
@@ -211,9 +216,16 @@ public final class Intake {
     if (bulletins.isOutranked(context.self(), nowNanos)) reunitedAtNanos = nowNanos + REUNION_NANOS;
   }
 
-  /** What the region's gateways cannot take yet must not start to expire. */
+  /**
+   * What the region's gateways cannot take yet must not start to expire. Nor must what the smaller
+   * side of a split has, if the larger may have no puller to say so.
+   */
   private LogId shownMark() {
     var shown = localLane.shownMark();
+    if (isHiddenFromAColumn && !context.neighbourhood().side().isMajority()) {
+      // With any position but 0, its epoch still counts as evidence of a rollback.
+      shown = new LogId(shown.epoch(), Math.min(shown.position(), 1), Entry.NONE.chain());
+    }
     return isWithinReach ? shown : new LogId(shown.epoch(), 0, Entry.NONE.chain());
   }
 
