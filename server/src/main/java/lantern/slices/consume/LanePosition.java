@@ -35,6 +35,9 @@ final class LanePosition {
   /** Until then, or until the epoch ends, no head that clients have been given is replaced. */
   private OptionalLong doubtedUntilNanos = OptionalLong.empty();
 
+  /** A replica has another entry at a position that was left. Only the home can end that doubt. */
+  private boolean hasParted;
+
   /** Some position in this epoch has come with a lag. */
   private boolean wasHeardInEpoch;
 
@@ -132,10 +135,11 @@ final class LanePosition {
    * rollback, so the home is given the time to judge the position that is left.
    */
   void noteRestart(SliceReply.Position restart, long nowNanos) {
-    boolean mayCrossARecovery =
-        at != null && at.epoch().equals(restart.at().epoch()) && term != restart.term();
+    boolean isSameEpoch = at != null && at.epoch().equals(restart.at().epoch());
+    hasParted = isSameEpoch && (hasParted || restart.hasParted());
+    boolean mayCrossARollback = hasParted || (isSameEpoch && term != restart.term());
     doubtedUntilNanos =
-        mayCrossARecovery ? OptionalLong.of(nowNanos + VERDICT_NANOS) : OptionalLong.empty();
+        mayCrossARollback ? OptionalLong.of(nowNanos + VERDICT_NANOS) : OptionalLong.empty();
   }
 
   boolean isDoubted() {
@@ -143,8 +147,11 @@ final class LanePosition {
   }
 
   void reviewDoubt(long nowNanos) {
-    if (nowNanos - doubtedUntilNanos.orElse(nowNanos) >= 0)
-      doubtedUntilNanos = OptionalLong.empty();
+    var reachedNanos = hasParted ? positionAsOfNanos : OptionalLong.of(nowNanos);
+    if (doubtedUntilNanos.isEmpty() || reachedNanos.isEmpty()) return;
+    if (reachedNanos.getAsLong() - doubtedUntilNanos.getAsLong() < 0) return;
+    doubtedUntilNanos = OptionalLong.empty();
+    hasParted = false;
   }
 
   /** Nothing says that the next position follows from the one that is left. */

@@ -103,6 +103,7 @@ public sealed interface SliceReply extends SliceMessage {
    *     heads are sent from here on
    * @param epochAgeNanos on a restart: the entry's epoch began at least this long ago
    * @param term the entry's, if the replica knows it
+   * @param hasParted on a restart: this log has another entry at the gateway's last position
    */
   record Position(
       LaneId lane,
@@ -110,7 +111,8 @@ public sealed interface SliceReply extends SliceMessage {
       OptionalLong asOfNanos,
       boolean isRestart,
       long epochAgeNanos,
-      long term)
+      long term,
+      boolean hasParted)
       implements Streamed {}
 
   /**
@@ -157,10 +159,11 @@ public sealed interface SliceReply extends SliceMessage {
               OptionalLong asOfNanos,
               boolean isRestart,
               long epochAgeNanos,
-              long term) -> {
+              long term,
+              boolean hasParted) -> {
         SliceMessage.write(lane, out.number(3)).logId(at).flag(asOfNanos.isPresent());
         asOfNanos.ifPresent(out::int64);
-        out.flag(isRestart).number(epochAgeNanos).number(term);
+        out.flag(isRestart).number(epochAgeNanos).number(term).flag(hasParted);
       }
       case Paged(long id, Topics.Answer page) -> write(page, out.number(4).number(id), parts);
       case Outcomes(long id, List<Outcome> outcomes) ->
@@ -202,7 +205,8 @@ public sealed interface SliceReply extends SliceMessage {
               in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
               in.flag(),
               in.count(),
-              in.hasMore() ? in.count() : Testimony.UNKNOWN_TERM);
+              in.hasMore() ? in.count() : Testimony.UNKNOWN_TERM,
+              in.hasMore() && in.flag());
       case 4 -> new Paged(in.count(), readPage(in, parts));
       case 5 -> new Outcomes(in.count(), in.list(() -> PublishCodec.readOutcome(in)));
       case 6 -> readStatus(in);

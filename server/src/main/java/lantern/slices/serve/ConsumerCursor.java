@@ -137,6 +137,7 @@ final class ConsumerCursor {
     } else {
       return;
     }
+    boolean isContradicted = hasParted && Objects.equals(at, brought);
     isLost = false;
     at = tip.id();
     term = tip.term();
@@ -147,14 +148,15 @@ final class ConsumerCursor {
             marks.asOfNanos(at),
             true,
             Math.max(0, nowNanos - tip.epochBeganByNanos()),
-            term);
+            term,
+            isContradicted);
     gateway.send(told, nowNanos);
   }
 
   /** Sends its position and lag, if they have changed. */
   void tell(LaneId lane, Watermarks marks, long nowNanos) {
     if (!isFollowing || isLost || at == null) return;
-    var position = new SliceReply.Position(lane, at, marks.asOfNanos(at), false, 0, term);
+    var position = new SliceReply.Position(lane, at, marks.asOfNanos(at), false, 0, term, false);
     if (!position.equals(told)) gateway.send(position, nowNanos);
     told = position;
   }

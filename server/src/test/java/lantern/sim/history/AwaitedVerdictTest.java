@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.Frame;
 import lantern.sim.Machine;
@@ -48,6 +49,25 @@ class AwaitedVerdictTest {
     mend.run();
 
     assertIsResetBeforeItIsLive();
+  }
+
+  @Test
+  @KnownBug("witness-skips-before-its-verdict")
+  void norIsItSentAnEventOfTheOtherHistory() {
+    loseAnEventThatItSaw();
+    long delivered = world.counts.get("events delivered");
+    far.start();
+    var lane = far.process.lane(topic.lane(world.topology));
+    world.runUntil("it has both events", () -> lane.index().lastSeq(topic) == lastSeqAtHome());
+
+    world.isolate(List.of(far));
+    world.runFor(ofSeconds(30));
+
+    assertEquals(delivered, world.counts.get("events delivered"));
+  }
+
+  private long lastSeqAtHome() {
+    return home.process.lane(topic.lane(world.topology)).index().lastSeq(topic);
   }
 
   @Test

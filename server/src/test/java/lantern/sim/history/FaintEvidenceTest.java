@@ -126,7 +126,6 @@ class FaintEvidenceTest {
   }
 
   @Test
-  @KnownBug("witness-skips-before-its-verdict")
   void evenIfNoVerdictCanBeHadForTenSeconds() {
     assertAGatewaysViewerIsResetFirst(
         comeBack -> {

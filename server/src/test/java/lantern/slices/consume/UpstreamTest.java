@@ -117,8 +117,7 @@ class UpstreamTest extends WatchingGateway {
     second.topics.publish(BOARD, 2);
     rig.run(100);
     first.kill();
-    rig.run(100);
-    assertEquals(List.of(new Change.Jumped(BOARD, at(2))), rig.changes);
+    assertJumpsOnceTheHomeHasHadItsSay(at(2));
   }
 
   @Test
@@ -128,8 +127,14 @@ class UpstreamTest extends WatchingGateway {
     second.topics.publish(QUIET, 1);
     rig.run(100);
     first.kill();
-    rig.run(100);
-    assertEquals(List.of(new Change.Jumped(BOARD, at(1))), rig.changes);
+    assertJumpsOnceTheHomeHasHadItsSay(at(1));
+  }
+
+  private void assertJumpsOnceTheHomeHasHadItsSay(Cursor head) {
+    rig.run(1900);
+    assertEquals(List.of(), rig.changes);
+    rig.run(400);
+    assertEquals(List.of(new Change.Jumped(BOARD, head)), rig.changes);
   }
 
   /** A gateway of 0.6.0 keeps no evidence of its own. */

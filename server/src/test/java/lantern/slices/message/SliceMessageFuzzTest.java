@@ -61,7 +61,7 @@ class SliceMessageFuzzTest {
             new SliceRequest.Publish(1, -4, List.of(Draft.reset(topic, null, OptionalLong.of(7)))),
             new SliceReply.Status(
                 Fitness.SICK, 3, Map.of(topic.home(), new SliceReply.Home(4, true, true, 0x11))),
-            new SliceReply.Position(lane, position, OptionalLong.of(-4), true, 5, 6),
+            new SliceReply.Position(lane, position, OptionalLong.of(-4), true, 5, 6, true),
             new SliceReply.Head(digest, 7, new Epoch(-3)),
             new SliceReply.Slice(digest, 8, part),
             new SliceReply.Paged(1, new Page.Packed(8, List.of(part, part), cursor)),
