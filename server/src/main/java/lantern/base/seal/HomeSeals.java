@@ -125,7 +125,9 @@ public final class HomeSeals {
     askedAtNanos = nowNanos;
     var seals = new ArrayList<Seal>();
     if (newest != null) seals.add(newest);
-    seals.addAll(firstUncleared(SealQuestion.MAX_SEALS - seals.size()));
+    var shown = firstUncleared(SealQuestion.MAX_SEALS - seals.size());
+    shown.forEach(waiting::noteAsked);
+    seals.addAll(shown);
     return new SealQuestion(home, List.copyOf(seals));
   }
 

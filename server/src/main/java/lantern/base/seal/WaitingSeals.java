@@ -23,8 +23,12 @@ final class WaitingSeals {
 
   private static final int MAX_OF_ONE_HOLDER = 128;
 
+  /** At least 2 s. A seal whose entry lies in a damaged segment may never get its verdict. */
+  private static final int MAX_QUESTIONS_IN_A_ROW = 20;
+
   private final SequencedMap<Object, List<Seal>> byHolder = new LinkedHashMap<>();
   private final Map<Seal, Object> holders = new HashMap<>();
+  private final Map<Seal, Integer> questions = new HashMap<>();
 
   /** Past a limit it does nothing. The holder is then given no new seal, and keeps this one. */
   void add(Seal seal, Object holder) {
@@ -56,11 +60,20 @@ final class WaitingSeals {
     return first;
   }
 
+  /** One that has long been asked about in vain goes to the back. */
+  void noteAsked(Seal seal) {
+    if (questions.merge(seal, 1, Integer::sum) < MAX_QUESTIONS_IN_A_ROW) return;
+    var holder = requireNonNull(holders.get(seal));
+    remove(seal);
+    add(seal, holder);
+  }
+
   /** Its holder has had a turn, and goes to the back. */
   void remove(Seal seal) {
     var holder = requireNonNull(holders.remove(seal));
     var own = requireNonNull(byHolder.remove(holder));
     own.remove(seal);
+    questions.remove(seal);
     if (!own.isEmpty()) byHolder.put(holder, own);
   }
 }

@@ -153,6 +153,15 @@ class SealDeskTest {
   }
 
   @Test
+  void sealsThatGetNoVerdictKeepNoWitnessOut() {
+    IntStream.rangeClosed(1, 40).forEach(i -> home.exchange(at(1, i), "user" + i));
+
+    home.exchange(at(1, 99), "ann");
+
+    assertTrue(IntStream.range(0, 30).anyMatch(_ -> home.ask(0).seals().contains(at(1, 99))));
+  }
+
+  @Test
   void sealsThatNeverStopWaitingAtMostDoubleTheQuestions() {
     home.exchange(at(1, 5), "ann");
     int questions = 0;
