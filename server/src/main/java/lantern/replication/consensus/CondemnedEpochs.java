@@ -32,7 +32,12 @@ final class CondemnedEpochs {
    */
   Configuration leaving(Epoch epoch, Configuration configuration, long nowNanos) {
     if (has(epoch, nowNanos)) return configuration;
+    // The lane that named it may have no leader just now, so this one repeats its list.
     return configuration.condemning(
-        groups.stream().map(it -> it.lane.committed().epoch()).toList());
+        groups.stream()
+            .map(it -> Configuration.committedIn(it.lane).condemned())
+            .filter(named -> named.contains(epoch))
+            .findFirst()
+            .orElseGet(() -> groups.stream().map(it -> it.lane.committed().epoch()).toList()));
   }
 }
