@@ -4,8 +4,6 @@ Models that tested 0.6.0 and its first fixes suspected these, and did not show t
 
 | Area | Lead |
 |---|---|
-| Seals | `WaitingSeals.first` repeats the same 31 seals. If those never clear, as behind a damaged segment, no later one is judged |
-| Epochs | `CondemnedEpochs.has` is false while the naming lane has no leader, or another configuration in flight. A second lane may then name the first one's new epoch |
 | Strays | `ReportedVoters.hear` lets a replica that lags lower the count |
 | Residency | A home that is rebuilt out of reach, during a pending widening, may widen every list. `Origin.isCopy` is also true of a new folder, so a record that was just inherited is distrusted |
 | The hold | A replica that was long isolated, and leads within 5 s of a cut, may end it. Three tries held |
@@ -24,8 +22,6 @@ Models that tested 0.6.0 and its first fixes suspected these, and did not show t
 
 ## Beside the redesigns for level 3
 
-- `Lane.doWithout` drops a voter's lane with an unapplied hole once any replica has trimmed that hole. It looks like [the flawed copies' mistake](bugs/flawed-copies-dropped-together.md). This is from reading.
-- With one unusable lane in a restore, the others recover at once, and other regions drop their newer copies of them. It was seen once.
 - A process that lags across the rise of the level may count skipped notices of 0.6.0 as taken. This is from reading.
 - A replica's refill may loop again if its sender's hold stays at its limit, or its disk is over half full. No run reached that.
 - In a move of eight replicas to eight, every old replica refused the new config file until it was restarted. The run was not finished.

@@ -24,3 +24,5 @@
 **Test.** `SharedFlawTest`.
 
 **A crash that this fix caused.** An answer about another home's lane was looked up among this home's rivals, which threw. Seeds 1396, 1732 and 1872 of `faults` showed it. Such answers are now ignored. No scenario of its own shows it yet.
+
+**A lead that was no bug.** With one unusable lane in a restore, the others recover at once, and other regions drop their newer copies of them. Every restore gives up what came after its backup, so those lanes lose no more than they would beside a whole one.

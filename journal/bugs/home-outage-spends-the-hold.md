@@ -1,7 +1,5 @@
 # Time in which a home had no majority was taken from another region's hold
 
-One case is fixed. The other is open, as `outage-joins-two-cuts`.
-
 **Found by** a model that was checking a record of clients' requests on real processes.
 
 **How it showed.** `retention` was 5 s and `max_hold` 80 s. Two of Lisbon's three replicas were down for 82 s, while the link to Sydney worked. The link was then cut for 70 s, and the two returned. Of 32 events that were acknowledged during the cut, 23 expired at once, and Sydney's viewer was reset. After an outage of 2 s it lost none.
@@ -16,4 +14,4 @@ One case is fixed. The other is open, as `outage-joins-two-cuts`.
 
 **Cost.** Events are held for a region that really is away for `max_hold` and the length of the home's outages.
 
-**Still open.** A cut that began before the outage, and healed during it, is never ended in the log. If the region is cut off again before the home works, the two cuts count as one, and the second gets only what the first left of `max_hold`. Only a survivor can know that the link healed, so a fix needs both that the reports reach it and that it tells the next leader. The test is marked.
+A cut that healed during the outage [needed a second fix](outage-joins-two-cuts.md).

@@ -1,15 +1,13 @@
-# A restore undid `members add`, and `/votez` hid that
+# A restore from before a home grew left it with the backup's voters
 
-**Found by** a model testing the operator's tools.
+**Found by** a model that was testing the operator's tools.
 
-**How it showed.** A home of one was backed up, grew to three, and was restored by the guide. All three gave 200 on `/votez`. With two killed, a publish got 200, and was lost with the third disk.
+**How it showed.** A home of three was restored from a backup of when it had one replica. That replica then acknowledged publishes alone, until an operator added the others again.
 
-**Cause.** A recovery keeps the voters of the backup's time. `/votez` passed any replica that was no voter, so that a rollout would not wait for a newcomer. The guide had no step for the voters.
+**Cause.** The voters are in the log, and so went back with it.
 
-**Fix, in part.** `/votez` gives 503 on a replica that is not a voter, and names the command. The Helm chart asks with `?non_voter=ok`, so that a new pod still becomes Ready. The guide ends with `members add` and a clean `lantern status`.
+**Fix.** A recovery in which most voters are suspect adds every replica that took part and is suspect too, unless the log records it as removed. Several may be added in one entry, since too few of the old voters hold a join token to elect or commit by themselves.
 
-**Still open.** Until the operator has done that, the backup's voters acknowledge alone. A recovery could make a voter of every listed replica, but it cannot tell those from one that the operator has yet to add, or is removing.
+**Test.** `SharedFlawTest.aBackupFromBeforeTheHomeGrewAcknowledgesNothingAlone`.
 
-**Cost.** A script that waits on `/votez` at a replica that is not meant to vote needs the query.
-
-**Test.** `AdminTest#aReplicaThatIsNoVoterDoesNotSayThatItVotes`. What is open has a marked test in `SharedFlawTest`.
+**Cost.** A replica that is listed and empty during a restore votes, even if it never did before. A replica that was removed before the backup, and added after it, must still be added again.

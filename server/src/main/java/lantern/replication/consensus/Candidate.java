@@ -178,12 +178,26 @@ final class Candidate implements Role {
 
   private void recover(long nowNanos) {
     var epoch = recoveredEpoch();
-    var before = last.position() > 0 ? group.configuration() : group.host.formation.seedOfNewLane();
+    var before = last.position() > 0 ? withLostVoters() : group.host.formation.seedOfNewLane();
     var configuration = recovered(before).branching(last, group.term(), epoch);
     boolean isWitnessed = last.position() > 0 && !epoch.equals(last.epoch()) && !areMostSuspect();
     if (isWitnessed)
       configuration = group.host.condemned.leaving(last.epoch(), configuration, nowNanos);
     Leader.recover(group, configuration, epoch, nowNanos);
+  }
+
+  /**
+   * A backup may be from before its home grew. So each replica that has lost its log too votes, as
+   * in a new region, unless it was removed. Too few of the old voters count to go on by themselves.
+   */
+  private Configuration withLostVoters() {
+    var configuration = group.configuration();
+    if (!areMostSuspect()) return configuration;
+    for (var id : granted.keySet()) {
+      if (group.mayBeAddedUnseen(id) && isSuspect(id))
+        configuration = configuration.with(id, Voter.VACANT);
+    }
+    return configuration;
   }
 
   /** A replica that is vouched gone may hold the only sound copy of an acknowledged entry. */

@@ -135,6 +135,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       for (var group : groups) {
         group.stir();
         group.rivals.tick(nowNanos);
+        group.returns.tick(nowNanos);
         long applied = group.lane.index().appliedThrough();
         host.retention.heard(home, group.lane.id().number(), applied, homeRoom, nowNanos);
       }

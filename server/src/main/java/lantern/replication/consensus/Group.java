@@ -32,6 +32,7 @@ final class Group {
   final Lane lane;
   final LaneLog log;
   final DivergentLogs rivals;
+  final Returns returns;
   final CommitLatency commitLatency = new CommitLatency(this);
 
   private final Encoder<RaftMessage> encoder;
@@ -60,6 +61,7 @@ final class Group {
     this.encoder = new Encoder<>(message -> message.encode(lane.id().number()));
     this.configuration = seed();
     this.rivals = new DivergentLogs(this, nowNanos);
+    this.returns = new Returns(this, nowNanos);
     this.grewAtNanos = nowNanos;
     this.incarnatedAtNanos = nowNanos;
     this.role = new Follower(this, nowNanos);
@@ -105,6 +107,7 @@ final class Group {
           follower.compare(committed.logId(), nowNanos);
       }
       case RaftMessage.Evidence evidence -> hear(evidence);
+      case RaftMessage.Returned word -> returns.hear(word, nowNanos);
     }
   }
 
@@ -385,7 +388,7 @@ final class Group {
   }
 
   /** Logs of 0.4.0 may show it: its leaders took a removed voter back like any newcomer. */
-  private boolean mayBeAddedUnseen(ReplicaId id) {
+  boolean mayBeAddedUnseen(ReplicaId id) {
     boolean isRemovalKept = configurationEntry.term() == last.term();
     return !configuration.has(id) && !(isRemovalKept && configuration.removed().contains(id));
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.Lane;
@@ -14,6 +15,7 @@ import lantern.base.peer.TestimonyCodec;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.seal.SealedEntry;
+import lantern.base.topic.Epoch;
 import lantern.replication.history.Lineage;
 
 /** What the replicas of one lane say to each other. */
@@ -176,6 +178,9 @@ sealed interface RaftMessage {
       Optional<RegionPolicy.Upkeep> policy)
       implements RaftMessage {}
 
+  /** To the leader: an absent region has since confirmed the lane through here. 0.6.0 skips it. */
+  record Returned(Region region, Epoch epoch, long through) implements RaftMessage {}
+
   default byte[] encode(int lane) {
     var out = new WireWriter().number(lane);
     switch (this) {
@@ -202,6 +207,8 @@ sealed interface RaftMessage {
       case Committed m -> out.number(6).number(m.term).logId(m.logId);
       case Forward m -> m.append.write(out.number(7).packed(m.to, id -> out.text(id.name())));
       case Forwarded m -> m.append.write(out.number(8).text(m.leader.name()));
+      case Returned m ->
+          out.number(12).text(m.region.name()).int64(m.epoch.value()).number(m.through);
       case History m -> {
         m.lineage.write(out.number(9));
         out.packed(m.voters, id -> out.text(id.name())).flag(m.isSuspect).number(m.branchTerm);
@@ -213,7 +220,7 @@ sealed interface RaftMessage {
 
   /** Reads what follows the lane's number. */
   static RaftMessage decode(WireReader in) {
-    return switch (in.kind(12)) {
+    return switch (in.kind(13)) {
       case 0 -> Append.read(in);
       case 1 ->
           new Ack(
@@ -235,6 +242,7 @@ sealed interface RaftMessage {
       case 7 -> new Forward(in.packed(() -> new ReplicaId(in.text())), Append.read(in));
       case 8 -> new Forwarded(new ReplicaId(in.text()), Append.read(in));
       case 10 -> new Witnessed(SealedEntry.read(in));
+      case 12 -> new Returned(new Region(in.text()), new Epoch(in.int64()), in.count());
       default ->
           new History(
               Lineage.read(in),

@@ -112,6 +112,11 @@ final class Receipts {
     }
   }
 
+  /** Takes a neighbour's word that the region was present, and had confirmed this much. */
+  void heardAtSecondHand(long through) {
+    presentThrough = Math.max(presentThrough, through);
+  }
+
   boolean isHeard(long nowNanos) {
     return wasHeard && nowNanos - heardAtNanos < SILENT_NANOS;
   }

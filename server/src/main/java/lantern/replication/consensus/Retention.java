@@ -136,6 +136,23 @@ public final class Retention {
     if (receipts != null) receipts.heard(held, room, nowNanos);
   }
 
+  void heardAtSecondHand(Region region, int lane, long through, long nowNanos) {
+    var receipts = receiptsOf(lane, nowNanos).get(region);
+    if (receipts != null) receipts.heardAtSecondHand(through);
+  }
+
+  /**
+   * How far a region has confirmed the lane, if that includes the entry which records this absence,
+   * so that it has been back since. Otherwise 0.
+   */
+  long returnedThrough(int lane, Absence absence, long nowNanos) {
+    var receipts = receiptsOf(lane, nowNanos).get(absence.region());
+    long through = receipts == null ? 0 : receipts.presentThrough();
+    if (through <= absence.receivedThrough()) return 0;
+    var recorded = lanes.get(lane).log().configurationAt(through).map(Configuration::decode);
+    return recorded.filter(it -> it.absences().contains(absence)).isPresent() ? through : 0;
+  }
+
   /**
    * The lane's absences as they should now stand. Only news of a region ends its absence. One that
    * reports and receives nothing has one too, since the next process may never hear where it
@@ -151,7 +168,11 @@ public final class Retention {
       boolean isStalled = receipts.isStill(nowNanos) && lags(receipts, log, clockMillis, nowNanos);
       if (receipts.isPresent(nowNanos) && !isStalled) continue;
       var absence = absenceOf(region, recorded);
-      if (absence != null) {
+      boolean isAbsentAnew =
+          absence != null
+              && receipts.isAbsent(nowNanos)
+              && returnedThrough(lane, absence, nowNanos) > 0;
+      if (absence != null && !isAbsentAnew) {
         absences.add(absence);
       } else if (isStalled || receipts.isAbsent(nowNanos)) {
         // A working leader would have recorded a longer one, so the silence was the home's.

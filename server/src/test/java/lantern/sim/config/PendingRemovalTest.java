@@ -12,6 +12,7 @@ import lantern.base.admission.Outcome;
 import lantern.base.config.Config;
 import lantern.base.topic.Topic;
 import lantern.sim.ConfigFiles;
+import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
@@ -76,12 +77,22 @@ class PendingRemovalTest {
     replaced.kill().wipe();
     replaced.ownFile = homeAlone.topology();
     replaced.start();
-    world.runFor(ofSeconds(25));
+    world.runFor(ofSeconds(15));
+    var configurations = configurationsOn(replaced);
+    world.runFor(ofSeconds(10));
+    assertEquals(configurations, configurationsOn(replaced), "an absence was recorded");
     assertTrue(lanes.stream().anyMatch(lane -> world.leaders(lane).contains(replaced)));
 
     world.isolate(world.in(1));
     topics.forEach(
         topic -> assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic)));
+  }
+
+  private List<Long> configurationsOn(Machine machine) {
+    return world.topology.lanes(machine.region).stream()
+        .map(
+            lane -> machine.logs.get(lane).configurationAt(Long.MAX_VALUE).orElseThrow().position())
+        .toList();
   }
 
   private List<Topic> expired() {

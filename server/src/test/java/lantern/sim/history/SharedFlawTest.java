@@ -223,7 +223,6 @@ class SharedFlawTest {
   }
 
   @Test
-  @KnownBug("restore-undoes-members-add")
   void aBackupFromBeforeTheHomeGrewAcknowledgesNothingAlone() {
     var first = beginWithOneOfThree();
     var backup = first.snapshot();

@@ -224,6 +224,25 @@ class StrayTest {
     store(gateway);
   }
 
+  @Test
+  void orFromWhenItHadShrunkToOneWhichThenVotesAlone() {
+    create(Settings.of(3).changingVoters());
+    world.settle();
+    FailoverTest.order(world, new Change.Remove(rest.getLast().id), 2);
+    FailoverTest.order(world, new Change.Remove(rest.getFirst().id), 1);
+    var backup = stray.kill().snapshot();
+    grow();
+    var gateway = world.addGateway(stray.region);
+    store(gateway);
+
+    world.runFor(ofSeconds(1)).machines.forEach(Machine::wipe);
+    stray.restore(backup);
+    home.forEach(Machine::start);
+
+    store(gateway);
+    assertEquals(List.of(stray.id), world.group(stray, topic.lane(world.topology)).voters());
+  }
+
   /** From the one replica, which is stopped, to all three. */
   private void grow() {
     stray.ownFile = null;

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Room;
 import lantern.base.topic.Topic;
@@ -57,15 +56,27 @@ class WholeHoldTest {
   }
 
   @Test
-  @KnownBug("outage-joins-two-cuts")
   void thoughAnEarlierCutEndedWhileTheHomeHadNoMajority() {
+    healACutDuringAnOutage();
+
+    assertACutGetsTheWholeHold();
+  }
+
+  @Test
+  void evenIfTheReplicaThatSawItEndCannotLead() {
+    healACutDuringAnOutage();
+
+    world.time.after(ofSeconds(15).toNanos(), world.cut(home.subList(0, 1), majority));
+
+    assertACutGetsTheWholeHold();
+  }
+
+  private void healACutDuringAnOutage() {
     Runnable mend = world.runFor(ofSeconds(10)).isolate(home);
     world.runFor(MAX_HOLD.dividedBy(2));
     majority.forEach(Machine::kill);
     mend.run();
     world.runFor(MAX_HOLD);
-
-    assertACutGetsTheWholeHold();
   }
 
   @Test
