@@ -23,14 +23,15 @@ import picocli.CommandLine.Option;
     name = "revoke",
     description = {
       "End a user's or a token's access in every region.",
-      "It prints each home's answer, and fails unless all have stored it. Repeating it is safe.",
+      "It prints each home's answer, and fails unless all have stored it. It then says how to repeat it.",
       "Put a token from `lantern token --revoke` in LANTERN_TOKEN."
     },
     footer = {"%nFor example:", "  lantern revoke --sub u42"})
 final class RevokeCommand implements Callable<Integer> {
   private static final Duration ANSWER_WITHIN = Duration.ofSeconds(10);
 
-  private record Answer(@Nullable Map<String, String> homes, @Nullable String message) {}
+  private record Answer(
+      @Nullable Map<String, String> homes, @Nullable Long before, @Nullable String message) {}
 
   @Option(names = "--sub", paramLabel = "USER", description = "Void this user's present tokens.")
   private @Nullable String sub;
@@ -59,7 +60,7 @@ final class RevokeCommand implements Callable<Integer> {
     try (HttpClient http = client.http()) {
       for (String url : client.urls()) {
         try {
-          if (revoke(http, url, Json.write(body))) return 0;
+          if (revoke(http, url, body)) return 0;
         } catch (IOException e) {
           complain("no answer from a client port at " + url + ": " + e);
         }
@@ -68,12 +69,13 @@ final class RevokeCommand implements Callable<Integer> {
     return 1;
   }
 
-  private static boolean revoke(HttpClient http, String url, String body)
+  /** A failed call leaves its {@code before} in the body, so that the next spares newer tokens. */
+  private static boolean revoke(HttpClient http, String url, Map<String, Object> body)
       throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(URI.create(url + "/v1/revoke"))
             .timeout(ANSWER_WITHIN)
-            .POST(HttpRequest.BodyPublishers.ofString(body));
+            .POST(HttpRequest.BodyPublishers.ofString(Json.write(body)));
     Credentials.given().ifPresent(token -> request.header("Authorization", "Bearer " + token));
     var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
     Answer answer = Json.read(response.body().getBytes(UTF_8), Answer.class);
@@ -90,8 +92,14 @@ final class RevokeCommand implements Callable<Integer> {
       complain(
           "a home is not yet heard, or the upgrade to 0.6.0 is unfinished; see `lantern status`");
     }
-    if (response.statusCode() != 200) complain("not every home has stored it; run this again");
-    return response.statusCode() == 200;
+    if (response.statusCode() == 200) return true;
+    String advice = "not every home has stored it; run this again";
+    if (answer.before != null) {
+      body.put("before", answer.before);
+      advice += " with --before " + answer.before + ", which spares the user's newer tokens";
+    }
+    complain(advice);
+    return false;
   }
 
   private static void complain(String message) {
