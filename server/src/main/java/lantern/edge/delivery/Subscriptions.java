@@ -212,7 +212,8 @@ final class Subscriptions {
   }
 
   private static Frame notCleared(Topic topic) {
-    String message = "that home is not yet heard here, so its revoked tokens are not known; retry";
+    String message =
+        "that home is not yet heard here, or waits to copy from another home, so its revoked tokens are not known; retry";
     return new Frame.Failure(ErrorCode.NOT_READY, message, topic.name());
   }
 

@@ -60,6 +60,8 @@ public record RevokedTokens(RequestPasses passes, Freshness freshness) {
 
   private static Refusal notKnown(ErrorCode code, Region home) {
     return new Refusal(
-        code, home + " is not yet heard here, so its revoked tokens are not known; retry");
+        code,
+        home
+            + " is not yet heard here, or waits to copy from another home, so its revoked tokens are not known; retry");
   }
 }
