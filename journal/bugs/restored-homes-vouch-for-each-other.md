@@ -8,4 +8,8 @@ This is open.
 
 **Why it is open.** To the homes, this looks like being restored in turn with no loss, where good tokens must live on. Taking over no coverage would bring back [that bug](good-tokens-become-void.md), which needs no fault at all.
 
-**Test.** A marked one in `CopiedRevocationsTest`.
+No rule can tell the two apart if the new epochs come from marks. Snapshots of every disk, taken at one moment and put back unmarked, leave the same bytes as a power cut at that moment. The same steps follow in both. The token must be void after the first, and must work after the second.
+
+**Considered.** If a seal shows the rollback, the last home to learn of it could distrust every coverage that was copied since its process started. But the homes that had copied from it would still vouch for the token, and a whole mark only rises. Each mark would need to name the epochs that it rests on. That was not built.
+
+**Tests.** `CopiedRevocationsTest` has a marked one, and its twin after a power cut. The marked one sets `historyIsLost`, since each home goes back within its epoch and with no witness. That turns off only the judging of events.

@@ -108,14 +108,26 @@ class CopiedRevocationsTest {
   void norDoHomesWhoseRollbacksAreNoticedInTurn() {
     var snapshots = world.machines.stream().map(Machine::snapshot).toList();
     revoker.insist(first, OF_ANA, world.topology.regions());
+    // Each home goes back within its epoch and with no witness, which `excuseLoss` does not allow.
     world.judge.historyIsLost = true;
     world.machines.forEach(it -> it.cutPower().restoreBlocks(snapshots.get(it.number)));
+    startAndRestoreInTurn();
+    requireSorted(hold(ANAS.subList(0, 1)), List.of());
+  }
+
+  @Test
+  void theSameStepsAfterAMerePowerCutVoidNothing() {
+    world.machines.forEach(Machine::cutPower);
+    startAndRestoreInTurn();
+    requireSorted(List.of(), hold(ANAS));
+  }
+
+  private void startAndRestoreInTurn() {
     world.machines.forEach(Machine::start);
     for (var machine : world.machines) {
       world.runFor(ofSeconds(20));
       restore(machine, machine.kill().snapshot());
     }
-    requireSorted(hold(ANAS.subList(0, 1)), List.of());
   }
 
   @Test

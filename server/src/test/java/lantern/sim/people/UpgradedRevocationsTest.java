@@ -79,6 +79,23 @@ class UpgradedRevocationsTest {
   }
 
   @Test
+  void restoringTheHomeThatHasThemVoidsNoLaterToken() {
+    var backup = older.snapshot();
+    upgrade();
+    rebuild();
+    var later = token("bo", null, world.time.nowNanos() / 1_000_000_000);
+    world.runFor(ofSeconds(10)).judge.excuseLoss(older.region);
+    older.restore(backup).start();
+    world.settle().runFor(ofSeconds(30));
+    rebuild();
+    var holders = hold(later);
+    world.runUntil(
+        "it is judged", () -> holders.stream().allMatch(it -> it.isOut() || it.hasEveryTopic()));
+    assertEquals(0, holders.stream().mapToInt(it -> it.refusals).sum());
+    requireOutWithoutTheOlderHome(DATED);
+  }
+
+  @Test
   void oneThatIsRepeatedAfterTheUpgradeIsCopied() {
     upgrade();
     revoker.insist(older, OF_ANA, world.topology.regions());
