@@ -37,6 +37,7 @@ final class KnownSettings {
   private final Map<Region, Long> highestVersions = new HashMap<>();
   private List<LoggedSettings> logs = List.of();
   private long reviews;
+  private boolean hasHeardANeighbour;
 
   KnownSettings(Region own) {
     this.own = own;
@@ -54,6 +55,7 @@ final class KnownSettings {
   }
 
   void hear(List<PeerConfig> answers) {
+    hasHeardANeighbour |= answers.stream().anyMatch(it -> it.region().equals(own));
     var words = answers.stream().flatMap(it -> it.logs().stream()).toList();
     for (var word : words) {
       if (!word.settings().equals(of(word.home()))) doubted.add(word.home());
@@ -153,10 +155,12 @@ final class KnownSettings {
             before.lanes(),
             before.replicas(),
             lists);
+    // Its own home's log says nothing of the other homes' lists, and a neighbour's record does.
+    boolean needsEveryLog =
+        record.basis() == Basis.LOST || (!hasHeardANeighbour && next.in(own).size() > 1);
     boolean hasHeardAll =
         new SettingsDraft(own, ours, next).unlisted().isEmpty()
-            && (record.basis() != Basis.LOST
-                || believed.keySet().containsAll(next.topology().regions()));
+            && (!needsEveryLog || believed.keySet().containsAll(next.topology().regions()));
     boolean isConfirmed = of(own).exist() && (record.isKnown() || hasHeardAll);
     var held = new ConfigChange(next, file).held();
     return new ConfigRecord(

@@ -295,6 +295,22 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void anEmptyFolderThatHearsItsLogFirstStillTakesANeighboursLists() {
+    var barred = first.with(new Residency(Map.of(abroad.region, Set.of()), Set.of()));
+    world.machines.forEach(it -> files.start(it, barred));
+    world.runFor(ofSeconds(15));
+    give(first);
+    abroad.kill();
+    var emptied = voters.getLast().wipe();
+    var answers = files.silence(emptied);
+    files.startWithNoRecord(emptied, first);
+    world.runFor(ofSeconds(15));
+    answers.run();
+    world.runFor(ofSeconds(6));
+    assertEquals(barred, files.inForce(emptied).config());
+  }
+
+  @Test
   void aDeadRegionCanBeRemovedSoThatAnUpgradeCanFinish() {
     startBelowTheLevel();
     abroad.kill();
