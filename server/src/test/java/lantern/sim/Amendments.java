@@ -127,7 +127,7 @@ public final class Amendments {
     files.applyUntilDone(file);
     awaitFed(file);
     files.judge.requireInEveryLog(file);
-    borders.requireCleanDisks();
+    borders.requireCleanDisks(file.replicas().stream().map(it -> world.machine(it.id())).toList());
   }
 
   private void awaitFed(Config file) {

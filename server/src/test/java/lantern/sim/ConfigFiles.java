@@ -31,7 +31,7 @@ import lantern.base.topic.Freshness.Standing;
 
 /**
  * Gives each host a config file, which its process follows as a server does. It requires that no
- * file takes a voter away, and {@link SettingsJudge} does the rest.
+ * file takes a voter away, and {@link SettingsJudge} and {@link OrdersJudge} do the rest.
  */
 public final class ConfigFiles {
   private static final long REVIEW_NANOS = Duration.ofSeconds(2).toNanos();
@@ -43,6 +43,7 @@ public final class ConfigFiles {
   private final Map<Host, Supplier<Config>> files = new HashMap<>();
   private final Map<Host, LiveConfig> lives = new HashMap<>();
   final SettingsJudge judge;
+  private final OrdersJudge orders;
   private final Set<Host> silenced = new HashSet<>();
   private final Set<Host> unwritable = new HashSet<>();
   private final Map<Host, ConfigRecord> records = new HashMap<>();
@@ -54,6 +55,7 @@ public final class ConfigFiles {
   public ConfigFiles(World world) {
     this.world = world;
     this.judge = new SettingsJudge(world);
+    this.orders = new OrdersJudge(judge);
   }
 
   public Config listing(Collection<Machine> listed, Duration retention) {
@@ -127,6 +129,7 @@ public final class ConfigFiles {
   public void start(Host host, Config file, ConfigRecord former) {
     var self = Optional.of(host.id).filter(_ -> host instanceof Machine);
     var live = new LiveConfig(former, file, host.region, self, answersAtStart(host, file));
+    orders.started(host, former, live.inForce());
     lives.put(host, live);
     give(host, () -> file);
     if (host instanceof Machine machine) {
@@ -135,7 +138,6 @@ public final class ConfigFiles {
       store(host, live.inForce().record());
       machine.ownFile = live.get().topology();
       if (machine.start().isUp()) {
-
         machine.process.disk.keepUnlistedWhile(live::isLost);
         putInForce(machine.process, live.inForce().record());
       }
@@ -154,6 +156,7 @@ public final class ConfigFiles {
         host,
         new ConfigRecord(
             record.config(), basis, record.version(), record.narrowings(), record.recalled()));
+    orders.stored(host, records.get(host));
     return true;
   }
 
@@ -194,6 +197,7 @@ public final class ConfigFiles {
   /** The same, if the command reaches only these. */
   public void apply(Config file, List<Machine> reached) {
     judge.ordered(file);
+    orders.ordered(file);
     for (var it : reached) {
       if (it.isUp() && lives.containsKey(it)) lives.get(it).apply(file.id());
     }
@@ -273,8 +277,11 @@ public final class ConfigFiles {
     if (process instanceof Instance) hearGreetings(process.host, live);
     process.input(
         () -> {
-          if (!waitsForItsFloor(process))
-            live.review(files.get(process.host), new Judged(process, live));
+          if (waitsForItsFloor(process)) return;
+          var before = live.inForce().record();
+          live.review(files.get(process.host), new Judged(process, live));
+          if (process instanceof Instance && !before.equals(live.inForce().record()))
+            orders.changed(process.host, before, live.inForce());
         });
     world.time.after(REVIEW_NANOS, () -> review(process, live));
   }

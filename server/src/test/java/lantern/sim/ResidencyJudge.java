@@ -60,9 +60,14 @@ public final class ResidencyJudge implements Watcher {
 
   /** Waits for every disk to lose what its region does not keep. */
   public void requireCleanDisks() {
-    for (var machine : world.machines) {
+    requireCleanDisks(world.machines);
+  }
+
+  /** They must all be running. */
+  void requireCleanDisks(List<Machine> machines) {
+    for (var machine : machines) {
       for (var home : world.topology.regions()) {
-        if (!machine.isUp() || machine.process.keeps(home)) continue;
+        if (machine.process.keeps(home)) continue;
         world.runUntil(
             "no disk holds a home that its region does not keep: " + home + " on " + machine,
             () -> filesOf(home, machine).isEmpty());

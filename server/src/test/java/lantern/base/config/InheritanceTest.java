@@ -69,7 +69,7 @@ class InheritanceTest {
     return config.topology().keeps(ABROAD, HOME);
   }
 
-  private static Config file(String setting) {
+  static Config file(String setting) {
     String text =
         """
         cluster: boards

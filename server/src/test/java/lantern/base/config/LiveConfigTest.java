@@ -124,6 +124,20 @@ class LiveConfigTest implements LiveConfig.Subject {
   }
 
   @Test
+  void aShorterTimeThatNoRecordHasOutlastsARestartInTheLog() throws IOException {
+    write(FILE.replace("1h", "1m"));
+    Files.createDirectory(file.resolveSibling("in-force.yaml.new"));
+    live.apply(Config.load(file).id());
+    review();
+    review();
+
+    live = start();
+    assertEquals(Duration.ofHours(1), live.get().retention());
+    review();
+    assertEquals(Duration.ofMinutes(1), live.get().retention());
+  }
+
+  @Test
   void anOrderStaysPendingUntilItIsOnDisk() throws IOException {
     write(FILE.substring(0, FILE.indexOf("  no:")) + "retention: 1m");
     var obstacle = Files.createDirectory(file.resolveSibling("in-force.yaml.new"));

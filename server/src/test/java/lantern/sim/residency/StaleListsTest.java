@@ -53,7 +53,9 @@ class StaleListsTest {
     assertTrue(files.inForce(abroad).pending().getFirst().contains("lisbon widens"));
     give(world.machines, wide);
     assertNoLeak();
-    files.applyUntilDone(wide);
+    files.apply(wide);
+    // One review each proposes the order, reads it in the log, and hears of it abroad.
+    world.runFor(ofSeconds(7));
     assertTrue(world.machines.stream().allMatch(this::isWide));
   }
 
@@ -70,6 +72,7 @@ class StaleListsTest {
   @Test
   void anOrderWidensAListThoughARegionIsSilent() {
     startOn(narrow);
+    awaitSettings();
     stale.getFirst().kill();
     give(world.machines, wide);
     assertFalse(isWide(home));
@@ -138,6 +141,10 @@ class StaleListsTest {
   private void startOn(Config file) {
     world.machines.forEach(it -> files.start(it, file));
     world.runUntil("all are ready", () -> world.machines.stream().allMatch(world::isWell));
+  }
+
+  /** A region that died before the feature level rose would hold back every order. */
+  private void awaitSettings() {
     world.runUntil("the home has settings", () -> files.logged(HOME).exist());
   }
 

@@ -1,0 +1,117 @@
+package lantern.sim;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import lantern.base.cluster.Region;
+import lantern.base.config.Config;
+import lantern.base.config.ConfigRecord;
+import lantern.base.config.ConfigRecord.Basis;
+import lantern.base.config.LiveConfig;
+
+/**
+ * Holds what each process has in force against the operator's orders, and against its own file. An
+ * order that a process has carried out excuses nothing more there, whatever the logs say.
+ */
+final class OrdersJudge {
+  private final SettingsJudge logs;
+  private final List<Config> orders = new ArrayList<>();
+
+  /** How many of the orders each host is past. Those excuse nothing more there. */
+  private final Map<Host, Integer> spent = new HashMap<>();
+
+  private final IdentityHashMap<ConfigRecord, Integer> spentInRecord = new IdentityHashMap<>();
+  private final Map<Host, Config> inForce = new HashMap<>();
+  private final Map<Host, Config> lastKnown = new HashMap<>();
+
+  OrdersJudge(SettingsJudge logs) {
+    this.logs = logs;
+  }
+
+  void ordered(Config file) {
+    orders.add(file);
+    inForce.forEach(this::spend);
+  }
+
+  /** A host that starts on this record goes back to the orders that it had then. */
+  void stored(Host host, ConfigRecord record) {
+    spentInRecord.put(record, spent.getOrDefault(host, 0));
+  }
+
+  void started(Host host, ConfigRecord from, LiveConfig.InForce to) {
+    if (spentInRecord.get(from) instanceof Integer then) spent.put(host, then);
+    // With no record, it has yet to carry out its last order again.
+    else if (!from.isKnown()) spent.computeIfPresent(host, (_, count) -> Math.max(0, count - 1));
+    changed(host, from, to);
+  }
+
+  /** A record that becomes known is held against the last one that its host knew. */
+  void changed(Host host, ConfigRecord from, LiveConfig.InForce to) {
+    var open = orders.subList(spent.getOrDefault(host, 0), orders.size());
+    var next = to.record();
+    if (from.basis() != Basis.LOST) {
+      requireNoDeletion(host, from.config(), to.config(), open);
+      if (from.isKnown() == next.isKnown())
+        requireNoWidening(host, from.config(), to.config(), open);
+    }
+    if (from.isKnown()) requireItsFileAgrees(host, from.config(), to);
+    if (next.isKnown()
+        && host instanceof Machine
+        && lastKnown.put(host, to.config()) instanceof Config known
+        && !from.isKnown()) {
+      requireNoDeletion(host, known, to.config(), open);
+      requireNoWidening(host, known, to.config(), open);
+    }
+    inForce.put(host, to.config());
+    spend(host, to.config());
+  }
+
+  private void spend(Host host, Config config) {
+    spent.merge(host, orders.lastIndexOf(config) + 1, Math::max);
+  }
+
+  private static void requireNoDeletion(Host host, Config from, Config to, List<Config> open) {
+    var after = to.topology();
+    var removed = from.topology().regions().stream().filter(it -> !after.has(it)).toList();
+    boolean isShorter = to.retention().compareTo(from.retention()) < 0;
+    Predicate<Config> explains =
+        it ->
+            (!isShorter || it.retention().equals(to.retention()))
+                && removed.stream().noneMatch(it.topology()::has);
+    Judge.require(
+        (!isShorter && removed.isEmpty()) || open.stream().anyMatch(explains),
+        "a config file deletes nothing before an order: " + host);
+  }
+
+  private void requireNoWidening(Host host, Config from, Config to, List<Config> open) {
+    var after = to.topology();
+    for (var home : from.topology().regions()) {
+      for (var region : after.regionsKeeping(home)) {
+        Predicate<Config> allows = it -> it.residency().allows(region, home);
+        Judge.require(
+            allows.test(from) || open.stream().anyMatch(allows) || wasNeverBarred(region, home),
+            "no list widens before an order: " + host + " lets " + region + " keep " + home);
+      }
+    }
+  }
+
+  /** Only a drill's record, or one that was assumed from a pending file, bars such a region. */
+  private boolean wasNeverBarred(Region region, Region home) {
+    return orders.isEmpty() && logs.logged(home).keepers().contains(region);
+  }
+
+  private static void requireItsFileAgrees(Host host, Config from, LiveConfig.InForce to) {
+    var after = to.config().topology();
+    for (var home : from.topology().regions()) {
+      if (home.equals(host.region)) continue;
+      for (var region : after.regionsKeeping(home)) {
+        Judge.require(
+            from.residency().allows(region, home) || to.file().residency().allows(region, home),
+            "outside its home, no list widens against a process's own file");
+      }
+    }
+  }
+}
