@@ -6,10 +6,10 @@
 
 **Cause.** The search halves the range of numbers, and so needs times that never fall. Each leader wrote its own wall clock.
 
-**Fix.** A batch's time is at least that of the batch before it. A replica of the home applies up to five minutes of its log again as it starts, to find the idempotency keys, so it knows that time after a restart too.
+**Fix.** A batch's time is at least that of the batch before it. The first version forgot that time in a restart after over five quiet minutes, as a second tester showed. A replica of the home now reads it from its newest batch as it starts.
 
-**Still open,** as `since-skips-under-a-wild-clock`. A replica that restarts after over five quiet minutes has forgotten the time, as a second tester showed, so a clock that is further behind than that still does harm. The time also stands still for an hour at most. With no bound, one leader whose clock is a year ahead would stop its lane's times for a year, and two leaders cannot tell whose clock is wrong. Times that 0.6.0 wrote are also left as they are.
+**Still open,** as `since-skips-under-a-wild-clock`. The time stands still for an hour at most. With no bound, one leader whose clock is a year ahead would stop its lane's times for a year, and two leaders cannot tell whose clock is wrong. Times that 0.6.0 wrote are also left as they are.
 
-**Test.** `EventTimesTest.aSearchSkipsNoEventThoughALaterLeadersClockIsBehind`.
+**Test.** `EventTimesTest.aSearchSkipsNoEventThoughALaterLeadersClockIsBehind`, and the one after it.
 
 **Cost.** One store for each batch. After a leader with a fast clock, events share one time until the next leader's clock has caught up.

@@ -63,7 +63,23 @@ record FoundIndex(History history, long checkpointedThrough) {
         new History(heads, headsThrough, runs, keys, Math.max(from, log.firstPosition()) - 1);
     history.expect(checkpoint.mark());
     runsEnd.ifPresent(history::expect);
+    if (laneFiles.isHome()) recallLastBatch(laneFiles, history);
     return Optional.of(new FoundIndex(history, checkpoint.fromPosition()));
+  }
+
+  /** In a quiet lane, no batch may be among the entries that are applied again. */
+  private static void recallLastBatch(LaneFiles laneFiles, History history) {
+    long next = history.runs.lastEventsFrom().orElse(Long.MAX_VALUE);
+    while (next <= history.appliedThrough()
+        && laneFiles.log().read(next, Indexer.RESTORE_READ_BYTES)
+            instanceof LaneLog.Read.Entries(var entries)
+        && !entries.isEmpty()) {
+      for (var entry : entries) {
+        if (Applier.batchIn(entry) instanceof Batch batch)
+          history.recallBatchAt(batch.timeMillis());
+      }
+      next += entries.size();
+    }
   }
 
   /** Whether entries after the checkpoint make {@link EpochMarks}, which runs do not hold. */

@@ -187,7 +187,12 @@ final class History implements AutoCloseable {
     return Math.max(newest.expiredThrough(), heardExpiry.throughPositionIn(newest));
   }
 
-  /** The time of the newest batch that this process has applied, or 0. */
+  /** Call it before any entry is applied. */
+  void recallBatchAt(long millis) {
+    lastBatchMillis = millis;
+  }
+
+  /** The time of the newest batch that has been applied, or 0. */
   long lastBatchMillis() {
     return lastBatchMillis;
   }

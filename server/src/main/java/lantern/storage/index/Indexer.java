@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Indexer implements LaneIndex, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Indexer.class.getName());
-  private static final int RESTORE_READ_BYTES = 1 << 20;
+  static final int RESTORE_READ_BYTES = 1 << 20;
 
   /** An operator makes it. It holds for one start. */
   private static final String START_OVER_FILE = "start-over";

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -142,6 +143,14 @@ public final class Runs {
         first,
         recent.stream().mapToLong(Run::count).sum(),
         dictionaries.min().orElse(Run.NO_DICTIONARY));
+  }
+
+  /** Where the newest run that has an event starts. */
+  public OptionalLong lastEventsFrom() {
+    return runs.stream()
+        .filter(run -> run.count() > 0)
+        .mapToLong(run -> run.span().firstPosition())
+        .max();
   }
 
   void noteExpiredRead() {

@@ -54,19 +54,28 @@ class EventTimesTest {
 
   @Test
   void aSearchSkipsNoEventThoughALaterLeadersClockIsBehind() {
-    assertASearchSkipsNothingAcross(Duration.ofSeconds(30));
+    assertASearchSkipsNothingAcross(Duration.ofSeconds(30), 0);
+  }
+
+  @Test
+  void evenIfItHasRestartedAfterNineQuietMinutes() {
+    assertASearchSkipsNothingAcross(Duration.ofMinutes(50), 9);
   }
 
   @Test
   @KnownBug("since-skips-under-a-wild-clock")
   void howeverFar() {
-    assertASearchSkipsNothingAcross(Duration.ofHours(2));
+    assertASearchSkipsNothingAcross(Duration.ofHours(2), 0);
   }
 
-  private void assertASearchSkipsNothingAcross(Duration setback) {
+  private void assertASearchSkipsNothingAcross(Duration setback, int quietMinutes) {
     long nowMillis = 1_800_000_000_000L;
     publishAt(nowMillis - 2000);
     for (int seq = 2; seq <= 10; seq++) publishAt(nowMillis);
+    for (int i = 0; i < 6 * quietMinutes; i++) {
+      rig.noOpAfter(Duration.ofSeconds(10));
+      rig.indexes.tick();
+    }
     rig.restart();
     for (int seq = 11; seq <= 40; seq++) publishAt(nowMillis - setback.toMillis());
     assertEquals(
