@@ -12,7 +12,7 @@
 
 Before this fix, the simulator's new judge also found tabs that had left and were listed again after an election, through an earlier connection. The stored roster now names such connections.
 
-It is not fixed where `retention` is under 10 s: see `short-retention-drops-members-early` in the known issues.
+A `retention` under 10 s needed [a fix of its own](short-retention-drops-members-early.md).
 
 **Tests.** `RosterPromisesTest.theMembersOfALeaderThatDiesStayForThirtySeconds`, `TabVersionsTest`, and a rule of `RosterJudge`.
 

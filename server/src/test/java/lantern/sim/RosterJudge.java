@@ -151,9 +151,6 @@ final class RosterJudge {
   private boolean isOwedAStay(Guest guest) {
     if (guest.leftNanos != null || !(dueNanos.get(guest) instanceof Long seenNanos)) return false;
     if (seenNanos < disastersEndNanos) return false;
-    // The known bug short-retention-drops-members-early.
-    boolean mayLackRoster = world.settings.retention().retention().toSeconds() < 10;
-    if (mayLackRoster && electionNanos.get(guest.room) > seenNanos) return false;
     // It may have been out of reach for a while when it was last seen.
     return now() - seenNanos < STAY - OUT_OF_REACH - LOOK_EVERY;
   }

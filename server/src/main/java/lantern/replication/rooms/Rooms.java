@@ -24,7 +24,7 @@ public final class Rooms {
   /** Of rosters, shared evenly among the home's lanes. */
   private static final long HOME_BYTES_PER_SECOND = 4 << 20;
 
-  /** Where rosters would have to be renewed more often than this, they are left to expire. */
+  /** A roster that expires sooner is still on disk for a new leader, for at least 15 s. */
   private static final long LEAST_RENEWAL_NANOS = SECONDS.toNanos(5);
 
   /**
@@ -79,7 +79,7 @@ public final class Rooms {
       archives.get(lane).observe(copy.committed(), copy.workingAtNanos(), wallMillis, nowNanos);
       // A port of 0.6.0 would pass a handover on to its clients.
       if (lanes[lane] instanceof LaneRooms led && means.levels.allows(FeatureLevel.RELEASE_0_7)) {
-        led.storeHandovers(renewalNanos < LEAST_RENEWAL_NANOS ? Long.MAX_VALUE : renewalNanos);
+        led.storeHandovers(Math.max(renewalNanos, LEAST_RENEWAL_NANOS));
       }
     }
   }

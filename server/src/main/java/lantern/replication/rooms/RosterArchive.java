@@ -132,8 +132,9 @@ final class RosterArchive {
     if (!(topics.head(recall.topic).orElse(null) instanceof Cursor head)) return false;
     if (head.seq() == 0) return true;
     recall.isWaiting = true;
+    // As a replay under way, since that may read what has expired.
     topics.read(
-        new Topics.Read(recall.topic, new Cursor(head.epoch(), head.seq() - 1), 1, 1, false),
+        new Topics.Read(recall.topic, new Cursor(head.epoch(), head.seq() - 1), 1, 1, true),
         page -> {
           recall.page = page;
           recall.isWaiting = false;

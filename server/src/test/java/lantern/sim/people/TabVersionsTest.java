@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import lantern.KnownBug;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.base.presence.StoredRoster;
@@ -166,9 +165,13 @@ class TabVersionsTest {
   }
 
   @Test
-  @KnownBug("short-retention-drops-members-early")
   void soTheyDoHoweverShortTheRetention() {
     requireAStayWithRetention(ofSeconds(4));
+  }
+
+  @Test
+  void evenWithTheShortestThatIsAllowed() {
+    requireAStayWithRetention(ofSeconds(1));
   }
 
   @Test
