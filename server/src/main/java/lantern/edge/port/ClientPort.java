@@ -38,6 +38,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.config.HeapPlan;
 import lantern.base.identity.TokenId;
+import lantern.base.log.Scratch;
 import lantern.base.meter.Meters;
 import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness;
@@ -257,6 +258,10 @@ public final class ClientPort implements AutoCloseable {
     Region judge = home.filter(shard.names::serves).orElse(shard.parts.region());
     shard.loop.execute(() -> shard.revoked.passes().ruleSoon(token, judge, use, ruling::complete));
     return ruling;
+  }
+
+  public Scratch spillFile() {
+    return spill;
   }
 
   public SupportDesk supportDesk() {

@@ -140,6 +140,7 @@ public final class Server implements LiveConfig.Subject {
                 meters,
                 live::isBarredByFile),
             HeapPlan.ofThisReplica());
+    disk.lendTo(gateway.spillFile());
     replica.watchViewers(gateway::mostServedAsOfNanos);
     gateway.spreadViewers(replica.compareViewers(gateway::viewers));
     gateway.dismissSubscribersAt(replica::dismissalsPerSecond);

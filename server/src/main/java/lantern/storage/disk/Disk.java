@@ -38,6 +38,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.base.log.NewerFormat;
 import lantern.base.log.Room;
+import lantern.base.log.Scratch;
 
 /** A replica's data folder, and the threads that serve the lanes' logs in it. */
 public final class Disk implements AutoCloseable {
@@ -220,6 +221,11 @@ public final class Disk implements AutoCloseable {
 
   public Room room() {
     return store.room();
+  }
+
+  /** That file then has no effect on {@link #room}. */
+  public void lendTo(Scratch scratch) {
+    store.lendTo(scratch);
   }
 
   /** Hands the turn's changes to the disk threads. The core calls it at the end of each turn. */

@@ -3,6 +3,8 @@ package lantern.storage.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import lantern.base.log.Room;
+import lantern.base.log.Scratch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the free space, and says who may use the last of it. Events expire only while no-op
@@ -30,6 +32,8 @@ final class FreeSpace {
   private volatile long fullBelowBytes;
   private volatile long walBytes;
   private volatile long reservedBytes;
+  private volatile @Nullable Scratch borrower;
+  private long lentBytes;
   private int checksUntilRetry;
   private long checksWhileFull;
   private long keptAtFirstBytes;
@@ -99,11 +103,29 @@ final class FreeSpace {
     freeBytes = left;
   }
 
+  /** What it takes counts as free when the level is judged. */
+  void lendTo(Scratch scratch) {
+    borrower = scratch;
+  }
+
+  /** The borrower may have all the room that would not make the disk full. */
+  void limitLoan(long waitingBytes) {
+    if (borrower instanceof Scratch scratch) {
+      scratch.limitTo(Math.max(0, freeBytes + lentBytes - waitingBytes - fullBelowBytes));
+    }
+  }
+
+  private long borrowedBytes() {
+    return borrower instanceof Scratch scratch ? scratch.takenBytes() : 0;
+  }
+
   void check() throws IOException {
     totalBytes = volume.totalBytes();
+    long lentBefore = borrowedBytes();
     freeBytes = volume.freeBytes();
+    lentBytes = Math.min(lentBefore, borrowedBytes());
     fullBelowBytes = fullBelow(totalBytes, reserveBytes);
-    Room now = judge(measured, freeBytes, totalBytes, reserveBytes);
+    Room now = judge(measured, freeBytes + lentBytes, totalBytes, reserveBytes);
     if (now != measured) {
       var level = now == Room.PLENTY ? System.Logger.Level.INFO : System.Logger.Level.WARNING;
       DiskHealth.LOG.log(level, "Disk room is {0}, with {1} MiB free", now, freeBytes / MIB);

@@ -19,6 +19,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
 import lantern.base.log.Room;
+import lantern.base.log.Scratch;
 
 /**
  * All the lanes on one volume, and the six kinds of round that serve them. It has no threads: the
@@ -130,6 +131,10 @@ final class Store {
     return space.room();
   }
 
+  void lendTo(Scratch scratch) {
+    space.lendTo(scratch);
+  }
+
   boolean isHalfFull() {
     return space.isHalfFull(usedBytes());
   }
@@ -230,15 +235,22 @@ final class Store {
     }
   }
 
-  /** A home's entry may be in a segment and in both files of the write-ahead log at once. */
   private boolean hasRoom(boolean isHome) {
-    return space.hasRoom(isHome, 3 * homeBudget.backlogBytes() + remoteBudget.backlogBytes());
+    return space.hasRoom(isHome, waitingBytes());
+  }
+
+  /** A home's entry may be in a segment and in both files of the write-ahead log at once. */
+  private long waitingBytes() {
+    return 3 * homeBudget.backlogBytes() + remoteBudget.backlogBytes();
   }
 
   /** The writer's round, which never syncs. Returns whether the next should follow at once. */
   boolean write() {
     Room before = room();
-    if (writerRounds % 2 == 0) health.attempt("measure the free space", space::check);
+    if (writerRounds % 2 == 0) {
+      health.attempt("measure the free space", space::check);
+      space.limitLoan(waitingBytes());
+    }
     boolean isSweep = writerRounds++ % ROUNDS_PER_SWEEP == 0;
     long bytes = write(isSweep || isBudgetSpent() || health.isFailing());
     loader.age();

@@ -28,11 +28,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import lantern.base.log.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A reader may stall for longer than its event may stay on disk. So each array is encrypted,
  * with a key that is only in memory, and only until the array is freed.
  */
-public final class SpillFile implements Closeable {
+public final class SpillFile implements Closeable, Scratch {
   private static final System.Logger LOG = System.getLogger(SpillFile.class.getName());
   private static final int BLOCK_BYTES = 16 * 1024;
   private static final int KEY_BYTES = 32;
@@ -65,6 +67,7 @@ public final class SpillFile implements Closeable {
   private final Semaphore roomForUnwritten;
   private final int unwrittenMaxBytes;
   private final SecureRandom random = new SecureRandom();
+  private final AtomicBoolean isDropDue = new AtomicBoolean();
   private final BitSet usedBlocks = new BitSet();
 
   /** Whose each of those blocks is. */
@@ -73,6 +76,8 @@ public final class SpillFile implements Closeable {
   private boolean isCompacting;
   private @Nullable FileChannel channel;
   private boolean isFailing;
+  private volatile long takenBytes;
+  private volatile long maxBytes = Long.MAX_VALUE;
 
   /** When the last write ended, or the first came after a quiet spell. */
   private volatile long progressNanos;
@@ -130,16 +135,20 @@ public final class SpillFile implements Closeable {
     }
 
     void free() {
-      thread.execute(
-          () -> {
-            for (int i = 0; i < storedBlocks; i++) vacate(blocks[i]);
-            compactSoon();
-          });
+      thread.execute(this::drop);
+    }
+
+    private void drop() {
+      isLost = true;
+      isStored = false;
+      while (storedBlocks > 0) vacate(blocks[--storedBlocks]);
+      compactSoon();
     }
 
     private void store(byte[] array) {
       try {
-        if (!diskHasRoom.getAsBoolean()) throw new IOException("the disk is full");
+        if (!diskHasRoom.getAsBoolean() || !fits(blocks.length))
+          throw new IOException("the disk is full");
         random.nextBytes(key);
         for (int i = 0; i < blocks.length; i++) {
           place(i, cipher(ENCRYPT_MODE, i).doFinal(array, i * BLOCK_BYTES, lengthOf(i)));
@@ -179,6 +188,7 @@ public final class SpillFile implements Closeable {
       blocks[i] = block;
       usedBlocks.set(block);
       owners.put(block, this);
+      takenBytes = sizeBytes();
     }
 
     private void moveDown(int block) throws IOException {
@@ -233,6 +243,17 @@ public final class SpillFile implements Closeable {
   }
 
   @Override
+  public long takenBytes() {
+    return takenBytes;
+  }
+
+  @Override
+  public void limitTo(long bytes) {
+    maxBytes = bytes;
+    if (takenBytes > bytes && !isDropDue.getAndSet(true)) unlessClosing(this::dropExcess);
+  }
+
+  @Override
   public void close() {
     thread.close();
     usedBlocks.clear();
@@ -262,6 +283,18 @@ public final class SpillFile implements Closeable {
     owners.remove(block);
   }
 
+  private boolean fits(int moreBlocks) {
+    return startOf(owners.size() + moreBlocks) <= maxBytes;
+  }
+
+  private void dropExcess() {
+    isDropDue.set(false);
+    while (!fits(0)) {
+      requireNonNull(owners.get(usedBlocks.length() - 1)).drop();
+      warn(new IOException("the disk is full"));
+    }
+  }
+
   private boolean hasHoles() {
     return owners.size() < usedBlocks.length();
   }
@@ -270,8 +303,12 @@ public final class SpillFile implements Closeable {
   private void compactSoon() {
     if (isCompacting) return;
     isCompacting = true;
+    unlessClosing(this::compact);
+  }
+
+  private void unlessClosing(Runnable work) {
     try {
-      thread.execute(this::compact);
+      thread.execute(work);
     } catch (RejectedExecutionException closing) {
       // The whole file is about to go.
     }
@@ -300,6 +337,7 @@ public final class SpillFile implements Closeable {
     try {
       if (channel == null) open.close();
       else open.truncate(sizeBytes());
+      takenBytes = sizeBytes();
     } catch (IOException e) {
       warn(e);
     }

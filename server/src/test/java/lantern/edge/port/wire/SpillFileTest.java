@@ -62,6 +62,36 @@ class SpillFileTest {
     }
   }
 
+  @Test
+  void itGivesBackTheRoomThatTheLogsNeedAndKeepsTheRest(@TempDir Path folder) throws Exception {
+    Path seen = Files.createFile(folder.resolve("seen"));
+    Path path = Files.createLink(folder.resolve("spill"), seen);
+    var disk = new SteppedDisk();
+    var array = new byte[60_000];
+    new Random(1).nextBytes(array);
+    try (var file = new SpillFile(path, 16 << 20, () -> true, disk)) {
+      var kept = file.write(array);
+      var dropped = file.write(array);
+      while (!disk.isIdle()) disk.work();
+
+      file.limitTo(100_000);
+      var refused = file.write(array);
+      while (!disk.isIdle()) disk.work();
+      assertTrue(Files.size(seen) <= 100_000, Files.size(seen) + " bytes are kept");
+      assertFalse(dropped.isSound() || refused.isSound());
+
+      file.limitTo(200_000);
+      var inItsPlace = file.write(array);
+      var answer = new CompletableFuture<Optional<ByteBuffer>>();
+      dropped.read(0, 8, answer::complete);
+      dropped.free();
+      while (!disk.isIdle()) disk.work();
+      assertEquals(Optional.empty(), answer.join());
+      assertHolds(array, kept, disk);
+      assertHolds(array, inItsPlace, disk);
+    }
+  }
+
   private static void assertHolds(byte[] array, SpillFile.Extent extent, SteppedDisk disk)
       throws InterruptedException {
     var read = ByteBuffer.allocate(array.length);

@@ -14,9 +14,7 @@ import { Machines } from './machines.ts';
 
 const READERS_PER_TOPIC = 28;
 
-test("one project's stalled readers do not stop another's publishes", {
-  todo: 'known bug spill-file-can-fill-the-disk',
-}, async (t) => {
+test("one project's stalled readers do not stop another's publishes", async (t) => {
   const readers: WebSocket[] = [];
   t.after(() => {
     for (const reader of readers) reader.terminate();
