@@ -17,3 +17,23 @@ On real processes, after 230 s of crowding, the home took publishes again in 22 
 **Cost.** After a pause in the writing, half as much of the reserve is left as before.
 
 **Test.** `CrowdedDiskTest#aHomeIsSoonWellAfterAProgramHasWrittenForLong`, and `norDoesOneThatPausesGetAllOfIt`, which fails if no half is kept. `alsoIfTheProgramHasTakenTheRoomOfExpiredEvents` shows what is left, and is marked as the known bug.
+
+## Disks that are filled twice
+
+This part is fixed.
+
+**Cause.** A home deletes no segment until the write-ahead log has recorded the trim. After a failed write, the log cut its spare file to nothing, and the other program took that room. So 5 MB of expired events waited for a frame that had nowhere to go.
+
+**Fix.** Each file keeps up to 1 MiB of the room that it had. What a failed write has added is still given back, since a checkpoint may need it. The frame leaves out what is trimmed, so it shrinks until it fits.
+
+Deleting the segments before the record was not built. A restart would then take them for lost files.
+
+On six simulator seeds, the home was well within 60 s of the program's end. Before, two took 240 s, and four were still full then.
+
+**Cost.** On a disk with no free byte, 2 MiB less can go to checkpoints and no-op entries, so those stop sooner.
+
+**Test.** `CrowdedDiskTest#andTheHomeIsSoonWellAfterIt`.
+
+## What stays open
+
+In the marked test, every expired event has been deleted, and the other program's file holds that room for good. The disk is then really full. Only a Lantern that never gave room back could avoid this, since it cannot tell a program that has paused from one that has ended.

@@ -221,7 +221,8 @@ final class Store {
 
   /**
    * The write-ahead log's files work in place even if another program fills the disk, so they are
-   * given up only when they are of no use, or when nothing else has room to give.
+   * given up only when they are of no use, or when nothing else has room to give. Even in the first
+   * case they keep room to record a trim, since no segment is deleted until they have.
    */
   private void shrinkWalIfDue(boolean hasWorked) {
     boolean isFull = !space.hasRoom(true, 0);
@@ -229,7 +230,7 @@ final class Store {
     space.keepForWal(isWalLean ? wal.liveBytes() : 0);
     try {
       if (isWalLean || (isFull && !hasWorked) || (room() != Room.PLENTY && wal.isSwollen()))
-        wal.shrink();
+        wal.shrink(isWalLean ? 0 : limits.reserveBytes() / 16);
     } catch (IOException failure) {
       // The next sync meets the same error, and reports it.
     }

@@ -32,6 +32,9 @@ final class WriteAheadLog {
   /** Each file holds only zeros from here on. */
   private final Map<String, Long> erasedFrom = new HashMap<>();
 
+  /** Each file's size, without what a failed write has added. */
+  private final Map<String, Long> heldBytes = new HashMap<>();
+
   private long rotation;
   private long rotationToPass;
   private long token = Marker.NO_TOKEN;
@@ -63,7 +66,8 @@ final class WriteAheadLog {
     }
     List<String> present = volume.list();
     for (String file : FILES) erasedFrom.put(file, present.contains(file) ? volume.size(file) : 0);
-    longestFileBytes = Collections.max(erasedFrom.values());
+    heldBytes.putAll(erasedFrom);
+    longestFileBytes = Collections.max(heldBytes.values());
     isCurrentFileSure = offset == 0;
     boolean hasMoved = !isProven && offset > 0 && marker.noteArrival(lastTokens);
     hasGoneBack = !isProven && !hasMoved && marker.token() != Marker.NO_TOKEN;
@@ -176,17 +180,23 @@ final class WriteAheadLog {
     isCurrentFileSure = true;
   }
 
-  /** Gives back all the room that a restart does not need. Later fsyncs are slower for a while. */
-  void shrink() throws IOException {
+  /**
+   * Gives back room that a restart does not need. Later fsyncs are slower for a while.
+   *
+   * @param keptBytes each file keeps so much, if it has it
+   */
+  void shrink(long keptBytes) throws IOException {
     if (offset == 0) return;
     settle();
-    cut(file(rotation + 1), 0);
-    cut(file(rotation), offset);
-    longestFileBytes = offset;
+    cut(file(rotation + 1), keptBytes);
+    cut(file(rotation), Math.max(offset, keptBytes));
+    longestFileBytes = Collections.max(heldBytes.values());
   }
 
-  private void cut(String file, long sizeBytes) throws IOException {
+  private void cut(String file, long maxBytes) throws IOException {
+    long sizeBytes = Math.min(maxBytes, heldBytes.getOrDefault(file, 0L));
     volume.truncate(file, sizeBytes);
+    heldBytes.put(file, sizeBytes);
     erasedFrom.put(file, sizeBytes);
   }
 
@@ -222,6 +232,7 @@ final class WriteAheadLog {
       throw failure;
     }
     erasedFrom.merge(file, at + frame.remaining(), Math::max);
+    heldBytes.merge(file, at + frame.remaining(), Math::max);
     volume.sync(file);
   }
 

@@ -109,7 +109,6 @@ class CrowdedDiskTest {
 
   /** What is left of the reserve may be too little for the record that lets segments go. */
   @Test
-  @KnownBug("crowded-disk-frees-late")
   void andTheHomeIsSoonWellAfterIt() {
     crowdTwice();
 
