@@ -8,6 +8,8 @@
 
 **Fix.** It is stored again every 5 s, and a new leader reads it as a replay under way does. Such a read gets an expired event while that is on disk, which is for at least 15 s.
 
+The first version also stored the empty roster of a room that everyone had left, for as long as their leaves were remembered. `RostersTest` caught that. An empty room is now stored once, whatever the `retention`.
+
 Storing rosters as kept values was not built. A project whose own values had used up its share would then have got no rosters.
 
 **Cost.** With such a `retention`, each quiet room stores one roster every 5 s. Clients are not sent those.

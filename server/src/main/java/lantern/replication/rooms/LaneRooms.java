@@ -331,7 +331,8 @@ final class LaneRooms {
       }
       room.storedDigest = digest;
       room.writtenNanos = nowNanos;
-      oldestRosterFirst.addLast(room);
+      if (roster.count() > 0 || room.roster.hasParts()) oldestRosterFirst.addLast(room);
+      else oldestRosterFirst.remove(room);
       long sentBytes = shown.length * roster.count();
       long waitNanos = sentBytes * (SECOND_NANOS / ROOM_BYTES_PER_SECOND);
       room.dueNanos = nowNanos + Math.clamp(waitNanos, LEAST_WAIT_NANOS, MOST_WAIT_NANOS);
