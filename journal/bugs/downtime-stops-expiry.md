@@ -20,4 +20,6 @@ No fix is safe after a reboot. Take two homes whose disks are the same. One was 
 
 Within one boot, the lesser of the wall clock's gap and the uptime's would do, unless both were wrong together, as in a cloned machine. That would pass the test and leave the outages that matter, so it was not built.
 
+**A second reader,** also a model, agrees that this has no safe fix. The two homes above cannot be told apart from inside, and a cluster of one region has no other witness. With more regions, their uptime could shorten the delay. But it would let one machine's clock erase a whole home's events at once, and the bug would remain whenever all regions restart.
+
 **Test.** `LateExpiryTest#anEventAgesWhileItsWholeHomeIsDown`, marked as a known bug.

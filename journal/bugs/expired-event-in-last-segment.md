@@ -12,4 +12,6 @@ This bug is open.
 
 By the code, it ends when the region's hold does, since a snapshot then replaces the lane. What [a dictionary](expired-text-in-a-dictionary.md) and [the index](unwritable-index-keeps-events.md) can keep are bugs of their own.
 
+A second model weighed letting a lane whose events have all expired take entries up to its next dictionary. That needs about 4 MiB for each lane, on a disk that has none. The region would also seem to be getting further, which is how the home decides whether it is absent. It was not built.
+
 **Test.** `ErasureTest#ofARegionWhoseDiskStaysFull`, marked as a known bug.

@@ -12,4 +12,13 @@ A real server adds 1.5 s to `retention` for cursors that lie unread in a socket,
 
 **What remains.** The allowance stops at 1 s, since an event must also have expired 5 s after `retention`. No rule can meet both limits over days on a clock that is not corrected. With a `retention` over 33 minutes, the clock must keep within 1 s over that time.
 
-**Test.** `FastClockTest`, which needs no election.
+A second model looked for a way to close that, and built none of these.
+
+| Option | Why not |
+|---|---|
+| No cap on the allowance | With a right clock and a `retention` of 7 days, resets would come 5 minutes late, where 5 s is promised |
+| A cap of 4.1 s | It fits only the marked test's 150 minutes. With the server's own 1.5 s it also breaks the 5 s |
+| The wall clock as a second witness | On a machine that is not corrected, it gains just as much |
+| Other replicas' clocks | A cluster of one has none, and all may gain together |
+
+**Tests.** `FastClockTest`, which needs no election. `LateExpiryTest#aClockThatRunsFastExpiresNothingEarly` shows what remains, and is marked as a known bug.

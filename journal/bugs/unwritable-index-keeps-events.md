@@ -12,4 +12,6 @@ This bug is open.
 
 The `index/` of a region that has left the config file is another matter. It holds digests of topics' names, numbers, positions and checksums, and no event's bytes.
 
+Creating a missing folder again would pass the marked test, which deletes the folder. It would do nothing for one that refuses writes. A second place for checkpoints would be a new disk format, and would fail with the first whenever the whole disk does. Neither was built.
+
 **Test.** `RecoveryTest#norShouldItKeepExpiredEvents`, marked as a known bug.
