@@ -1,8 +1,10 @@
 // The pulse uses a quiet backend's one connection so often that it is never idle for long.
 
-import { deepEqual } from 'node:assert/strict';
+import { deepEqual, equal } from 'node:assert/strict';
+import { once } from 'node:events';
 import { after, before, test } from 'node:test';
 import pg from 'pg';
+import { range } from '../typescript/test/fakes.ts';
 import { until } from './cluster.ts';
 import { Rig } from './outbox-rig.ts';
 
@@ -51,4 +53,31 @@ test("a pulse on connections with no lifetime, as in 0.6.0's manual, follows the
   await rig.docs.moveCard(backend, topic, 'design', 'done');
   deepEqual((await rig.fetchBoard(topic)).board, { design: 'done' });
   await rig.open(t, 'sydney', [topic]);
+});
+
+test('a pulse fails no edit while the relays are away', async (t) => {
+  const topic = 'lisbon/pulse/unrelayed';
+  const { url, pool } = await rig.addDatabase(t, 'unrelayed');
+  await rig.edit(topic, 1, pool);
+  const relay = rig.startRelay(t, { url });
+  await until('it has relayed', async () => (await pool.query('table outbox')).rowCount === 0);
+  relay.kill('SIGKILL');
+  await once(relay, 'exit');
+  await pool.query(
+    `update public_lantern.lantern_generations set written_at = now() - interval '1 minute'`,
+  );
+
+  const session = await pool.connect();
+  try {
+    for (const _ of range(3)) {
+      await session.query('begin');
+      await session.query('select lantern_pulse()');
+      await rig.edit(topic, 1, session);
+      await session.query('commit');
+      await session.query('select lantern_pulse(), count(*) from boards');
+    }
+  } finally {
+    session.release();
+  }
+  equal((await pool.query('select from outbox where seq > 0')).rowCount, 3);
 });

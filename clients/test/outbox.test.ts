@@ -8,6 +8,7 @@ import pg from 'pg';
 import { range } from '../typescript/test/fakes.ts';
 import { answers, end, freePort, LAUNCHER, until } from './cluster.ts';
 import { Rig } from './outbox-rig.ts';
+import { tokenOf } from './people.ts';
 import { output } from './programs.ts';
 
 let rig: Rig;
@@ -227,6 +228,18 @@ test('an edit that is too large becomes a reset, and a bad topic holds up no oth
   }
   await rig.drained(topic);
   equal(await rig.waiting(), 2);
+});
+
+test("an edit that is over the relay's `bytes_per_s` becomes a reset", async (t) => {
+  const topic = 'lisbon/limited/board';
+  const grant = { publish: ['*'], reset: ['*'], limits: { bytes_per_s: 20_000 } };
+  writeFileSync(join(rig.cluster.folder, 'limited'), tokenOf(rig.cluster, grant, { sub: 'relay' }));
+  rig.startRelay(t, { tokenFile: 'limited' });
+  const pages = await rig.open(t, 'sydney', [topic]);
+  await rig.docs.moveCard(db, topic, 'large', 'é'.repeat(15_000));
+  await rig.edit(topic, 1);
+  await rig.agree(pages);
+  await rig.drained(topic);
 });
 
 test('a frozen home delays no other, and a rebuilt one freezes no page', async (t) => {

@@ -208,12 +208,14 @@ begin
   -- each takes the first row that no open transaction holds.
   -- Once the relays have left, as after a failover, a call that follows a recorded one fails. A pool then
   -- drops the connection that its pulse has kept alive. The calls in between still keep the pulse going.
+  -- Only a call that is its whole transaction fails, so no edit is rolled back with it.
   declare body text := format($$ begin
       if not has_any_column_privilege(
           coalesce(nullif(current_setting('role'), 'none'), session_user)::name, %1$L::text, 'update') then
         raise insufficient_privilege using message = 'lantern_pulse is for roles that may update boards';
       end if;
-      if (select max(written_at) filter (where strpos(home, '/') = 0) < clock_timestamp() - interval '12 s'
+      if current_query() = 'select lantern_pulse()' and statement_timestamp() = transaction_timestamp()
+        and (select max(written_at) filter (where strpos(home, '/') = 0) < clock_timestamp() - interval '12 s'
           and max(written_at) filter (where starts_with(home, '/pulse')) > clock_timestamp() - interval '4 s' from %2$s) then
         raise 'no outbox relay has written a heartbeat here for 12 s. If the database has moved, connect again';
       end if;

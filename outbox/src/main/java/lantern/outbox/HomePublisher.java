@@ -36,6 +36,7 @@ final class HomePublisher {
 
   private final String name;
   private final Database database;
+  private final Permits permits;
   private final Resets resets;
   private final Heartbeat heartbeat;
   private final Loop beats;
@@ -54,6 +55,7 @@ final class HomePublisher {
     this.heartbeat = heartbeat;
     this.backlog = heartbeat.backlog;
     this.database = database;
+    this.permits = permits;
     this.resets = resets;
     this.beats = new Loop("send heartbeats to " + name, heartbeat::beat);
     var claims = new Claims(name, heartbeat, database, publishers.claims(), permits);
@@ -128,7 +130,7 @@ final class HomePublisher {
     var receipts = new LinkedHashMap<Row, CompletableFuture<Receipt>>();
     for (var row : rows) {
       if (row.isFenced()) failures.putIfAbsent(row.topic(), new Failure(row, "fenced", "", 0));
-      if (!failures.containsKey(row.topic())) receipts.put(row, row.publish(publisher));
+      if (!failures.containsKey(row.topic())) receipts.put(row, offer(row, publisher));
     }
     var stored = new ArrayList<Row>();
     receipts.forEach(
@@ -143,6 +145,12 @@ final class HomePublisher {
     if (!stored.isEmpty()) database.change(sql -> Rows.delete(sql, stored));
     published.addAndGet(stored.size());
     return failures;
+  }
+
+  private CompletableFuture<Receipt> offer(Row row, Publisher publisher) {
+    return !row.isReset() && permits.isOverLimit(row.data())
+        ? CompletableFuture.failedFuture(new IllegalArgumentException("it is over bytes_per_s"))
+        : row.publish(publisher);
   }
 
   private void settle(List<Turn> turns, Rows.Read read, Map<String, Failure> failures) {

@@ -1,5 +1,7 @@
 package lantern.outbox;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import java.text.ParseException;
@@ -14,7 +16,7 @@ import lantern.base.topic.Topic;
  * sent: Lantern decides.
  */
 public final class Permits {
-  private record Read(String token, Grant grant, double eventsPerSecond) {}
+  private record Read(String token, Grant grant, double eventsPerSecond, double bytesPerSecond) {}
 
   private volatile Read last = unlimited("");
 
@@ -50,6 +52,12 @@ public final class Permits {
     return last.eventsPerSecond();
   }
 
+  /** Lantern never takes more than a second's worth at once. A character is at most 3 bytes. */
+  boolean isOverLimit(String data) {
+    double limit = last.bytesPerSecond();
+    return 3.0 * data.length() > limit && data.getBytes(UTF_8).length > limit;
+  }
+
   /** A token that cannot be read sets no topic apart from the others. */
   private static Read read(String token) {
     try {
@@ -64,19 +72,21 @@ public final class Permits {
               reset == null ? List.of() : reset,
               false,
               0);
-      double rate =
-          own.get("limits") instanceof Map<?, ?> limits
-                  && limits.get("events_per_s") instanceof Number limit
-              ? Math.max(1, limit.doubleValue())
-              : Double.POSITIVE_INFINITY;
-      return new Read(token, grant, rate);
+      return new Read(token, grant, limit(own, "events_per_s"), limit(own, "bytes_per_s"));
     } catch (ParseException | RuntimeException e) {
       // The library throws unchecked exceptions for some malformed headers.
       return unlimited(token);
     }
   }
 
+  private static double limit(Map<String, Object> grant, String name) {
+    return grant.get("limits") instanceof Map<?, ?> limits
+            && limits.get(name) instanceof Number limit
+        ? Math.max(1, limit.doubleValue())
+        : Double.POSITIVE_INFINITY;
+  }
+
   private static Read unlimited(String token) {
-    return new Read(token, Grant.EVERYTHING, Double.POSITIVE_INFINITY);
+    return new Read(token, Grant.EVERYTHING, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
   }
 }

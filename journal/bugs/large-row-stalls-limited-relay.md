@@ -1,0 +1,13 @@
+# A row over the relay's `bytes_per_s` stopped its board for good
+
+**Found by** a model that was testing the outbox on real processes. 0.6.0 has it too.
+
+**How it showed.** The board stayed `lagging`, and other boards were up to 11 s late.
+
+**Cause.** Such a row always gets 429, which the relay took for a passing overload.
+
+**Fix.** The relay reads that limit from its token, and treats the row like any other that is too large: it resets the board.
+
+**Test.** In `outbox.test.ts`: "an edit that is over the relay's `bytes_per_s` becomes a reset".
+
+**Cost.** That board's pages reload.
