@@ -67,7 +67,7 @@ describe('several libraries', { concurrency: 4 }, () => {
 
   for (const library of named('typescript')) {
     const ofSize = `${library.name}: events that never fit the token's limit hold up no other topic`;
-    test(ofSize, bug('oversized-event-starves-other-topics'), async (t) => {
+    test(ofSize, async (t) => {
       const token = signToken('secret', 3_600, { lantern: { limits: { bytes_per_s: 10_000 } } });
       const { server, client } = await open(t, library, { token, timeout_ms: 5_000 });
       const refusal = { error: 'overloaded', limit: 'token', message: 'send less at once' };

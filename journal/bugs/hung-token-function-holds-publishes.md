@@ -1,13 +1,11 @@
-# Publishes waited for a token function that hung, though the token in hand was good
+# Publishes waited for a token function though they had a good token
 
-**Found by** a model that was testing the libraries on real processes.
+**Found by** a model that was testing the TypeScript publisher.
 
-**How it showed.** With the token service silent, publishes took 10 s in TypeScript, Python and Go, or failed under a timeout of 5 s.
+**Cause.** `Tokens.get` always waited for a renewal that was due, for up to 10 s.
 
-**Cause.** Each waited for a renewal that was under way.
+**Fix.** It starts the renewal, and gives the token in hand. A connection still waits, with `newest`, since it must send the new token when that comes.
 
-**Fix.** Python and Go wait only if the token has under a second left. TypeScript is still open, since its sockets share that code and rely on the wait.
+**Test.** `hung-token.test.ts`.
 
-**Test.** `TestAGoodTokenServesWhileItsRenewalHangs`, and the marked `hung-token.test.ts`.
-
-**Cost.** None.
+**Cost.** A publish can leave with a token that is about to expire. It is then refused, and sent again with a new one.

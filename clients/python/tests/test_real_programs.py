@@ -189,7 +189,6 @@ def test_a_subscription_connects_on_a_loop_with_eager_tasks():
     assert asyncio.run(play()) == 1
 
 
-@known_bug("status-stays-lagging-after-a-second-reader")
 def test_the_status_is_live_again_once_a_replaying_reader_has_left():
     async def play():
         states = asyncio.Queue()

@@ -196,7 +196,7 @@ export class Connection {
   async #open(): Promise<void> {
     this.#retryTimer = undefined;
     try {
-      const token = await this.#tokens.get();
+      const token = await this.#tokens.newest();
       if (this.#state === 'closed' || this.#isCached || this.#socket) return;
       this.#heartbeatS = this.#wantedHeartbeatS();
       const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1`;
@@ -296,7 +296,7 @@ export class Connection {
   }
 
   #renew(): void {
-    this.#tokens.get().then(
+    this.#tokens.newest().then(
       (token) => this.#sendToken(token),
       (error) => this.#state !== 'closed' && this.#listener.error(error),
     );

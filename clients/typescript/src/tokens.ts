@@ -50,8 +50,17 @@ export class Tokens {
     }
   }
 
-  /** Rejects with `no_token` if the application's function fails or hangs, and no token is left. */
+  /** A token that is still good serves while the next is fetched. */
   async get(): Promise<string | undefined> {
+    const newest = this.newest();
+    const unexpired = this.#unexpired;
+    if (unexpired === undefined) return newest;
+    newest.catch(() => {}); // The first caller that is left with no token hears of it.
+    return unexpired;
+  }
+
+  /** Rejects with `no_token` if the application's function fails or hangs, and no token is left. */
+  async newest(): Promise<string | undefined> {
     if (typeof this.#source !== 'function') return this.#source;
     if (this.due || !this.#token) this.#token = this.#fetch(this.#source);
     return this.#token;
@@ -66,7 +75,7 @@ export class Tokens {
   async renew(): Promise<string | undefined> {
     if (typeof this.#source !== 'function') return undefined;
     if (Number.isFinite(this.#renewAtMs)) this.#renewAtMs = 0;
-    const token = await this.get();
+    const token = await this.newest();
     if (this.#failure) throw this.#failure;
     return token;
   }
@@ -75,6 +84,10 @@ export class Tokens {
   refused(): void {
     if (this.#last && Number.isFinite(this.#renewAtMs)) this.#renewAtMs = 0;
     this.#last = undefined;
+  }
+
+  get #unexpired(): string | undefined {
+    return this.#last && steadyMs() < this.#last.expiresAtMs ? this.#last.token : undefined;
   }
 
   #use(token: string, leftMs: number): void {
@@ -102,7 +115,8 @@ export class Tokens {
     } catch (cause) {
       this.#renewAtMs = steadyMs() + SHORTEST_USE_MS + reconnectMs(this.#failures++);
       this.#failure = new LanternError('no_token', `the token function failed: ${cause}`);
-      if (this.#last && steadyMs() < this.#last.expiresAtMs) return this.#last.token;
+      const unexpired = this.#unexpired;
+      if (unexpired !== undefined) return unexpired;
       throw this.#failure;
     } finally {
       clearTimeout(timer);

@@ -3,9 +3,7 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Tokens } from '../src/tokens.ts';
 
-test('a good token serves while its renewal hangs', {
-  todo: 'known bug hung-token-function-holds-publishes',
-}, async () => {
+test('a good token serves while its renewal hangs', async () => {
   const good = 'e30.e30.c2ln';
   let calls = 0;
   const tokens = new Tokens(() => sleep(calls++ === 0 ? 0 : 3_000, good));

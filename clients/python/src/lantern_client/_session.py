@@ -39,6 +39,8 @@ class Shared:
     on_status: Callable[[Status], None]
     seals: dict[tuple[str, ...], dict[str, str]] = field(default_factory=dict)
     """For each list of addresses, each home's word of how far it had come."""
+    statuses: "dict[Session, dict[str, Status]]" = field(default_factory=dict)
+    """What each open socket last heard of each home."""
 
 
 class Session:
@@ -64,7 +66,7 @@ class Session:
         self._asked: dict[str, Stream] = {}
         self._leaving: Counter[str] = Counter()
         """Unanswered unsubscribes. Until then, a topic's frames belong to its earlier stream."""
-        self._homes: set[str] = set()
+        self._homes: dict[str, Status] = {}
         self._silence = 0.0
         """Counted in ticks, and only while reading, so a slow application is not silence."""
         self._is_reading = True
@@ -79,6 +81,7 @@ class Session:
         self._start(self._write())
         self._start(self._watch(2 * HEARTBEAT_S * patience))
         self._start(self._renew_tokens())
+        self._shared.statuses[self] = self._homes
         try:
             while True:
                 text = await self._socket.recv(decode=True)
@@ -94,8 +97,7 @@ class Session:
                 task.cancel()
             for stream in self._asked.values():
                 stream.interrupt()
-            for home in self._homes if self._streams else ():
-                self._shared.on_status(Status(home, "cut_off", None))
+            self._withdraw_statuses()
 
     def ask(self, stream: Stream) -> None:
         if stream.is_ended:
@@ -133,11 +135,22 @@ class Session:
         elif kind == "seal":
             self._seals[frame["home"]] = str(frame["seal"])
         elif kind == "status":
-            self._homes.add(frame["home"])
-            self._shared.on_status(Status(frame["home"], frame["state"], frame["lag_ms"]))
+            status = Status(frame["home"], frame["state"], frame["lag_ms"])
+            self._homes[status.home] = status
+            self._shared.on_status(status)
         elif kind == "error":
             self._shared.on_error(LanternError(frame["error"], frame["message"]))
         return None
+
+    def _withdraw_statuses(self) -> None:
+        """If this socket is no longer needed, the word of one that is still open stands again."""
+        del self._shared.statuses[self]
+        for home, own in self._homes.items():
+            others = [homes[home] for homes in self._shared.statuses.values() if home in homes]
+            if self._streams:
+                self._shared.on_status(Status(home, "cut_off", None))
+            elif other := next((it for it in others if it.state != own.state), None):
+                self._shared.on_status(other)
 
     def _refused(self, stream: Stream, error: LanternError) -> None:
         del self._asked[stream.topic]

@@ -73,7 +73,7 @@ async function post(
     const response = await fetch(url, {
       method: 'POST',
       body,
-      headers: { authorization: `Bearer ${await tokens.get()}` },
+      headers: { authorization: `Bearer ${await tokens.newest()}` },
       signal: timeoutSignal(ANSWER_WITHIN_MS),
     });
     return { ...((await response.json()) as Answer), status: response.status };

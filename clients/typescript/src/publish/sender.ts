@@ -62,6 +62,7 @@ export class Sender {
     if (this.#routes.size > MAX_HOMES) this.#routes.clear();
     const route = this.#routes.get(home) ?? new Route(this.#addressesOf(home), new HeldSeal(home));
     this.#routes.set(home, route);
+    if (typeof this.#token === 'string') route.limits = limitsOf(this.#token);
     return route;
   }
 
@@ -78,6 +79,11 @@ export class Sender {
     ) {
       this.#tokens.refused();
       reply = await this.#post(route, url, events);
+    }
+    // The refusal of an event that alone is over the limit says nothing about the others.
+    const isOversized = events.every(({ bytes }) => bytes > (route.limits.bytes_per_s ?? Infinity));
+    if (isOversized && 'error' in reply.results && reply.results.limit === 'token') {
+      return { ...reply, results: Array(events.length).fill(reply.results) };
     }
     if ('error' in reply.results && reply.results.error === 'overloaded' && reply.retryAfterMs) {
       route.pause(reply.results, reply.retryAfterMs, steadyMs());
