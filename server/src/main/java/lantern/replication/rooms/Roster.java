@@ -94,7 +94,7 @@ final class Roster {
   void replace(NoteSender sender, int count, List<Member> members, long nowNanos) {
     Held before = bySender.getOrDefault(sender.id, Held.NONE);
     for (Member it : members) change(it.name(), tab -> tab.claim(sender, it, nowNanos));
-    for (Member it : before.members) change(it.name(), tab -> tab.withdraw(sender));
+    for (Member it : before.members) change(it.name(), tab -> tab.withdraw(sender, nowNanos));
     unnamed += (count - members.size()) - (before.count - before.members.size());
     if (count == 0) bySender.remove(sender.id);
     else bySender.put(sender.id, new Held(count, members));

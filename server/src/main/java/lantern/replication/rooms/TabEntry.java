@@ -58,6 +58,9 @@ final class TabEntry {
   private final List<Claim> claims = new ArrayList<>(1);
   private @Nullable Departure departure;
 
+  /** The latest connection to go while it was in use. That is all that 0.6.0 says of a leave. */
+  private @Nullable Version lastGone;
+
   /** From the last leader's roster, until a sender speaks for it. */
   private @Nullable Listing inherited;
 
@@ -75,10 +78,13 @@ final class TabEntry {
   }
 
   /** Takes back that sender's oldest claim. */
-  void withdraw(NoteSender sender) {
+  void withdraw(NoteSender sender, long nowNanos) {
     int oldest = 0;
     while (claims.get(oldest).sender.id != sender.id) oldest++;
-    claims.remove(oldest);
+    Claim gone = claims.remove(oldest);
+    if (gone.member.isLost() || nowNanos >= gone.expiryNanos()) return;
+    for (Claim claim : claims) if (claim.sender.id == sender.id) return;
+    if (lastGone == null || gone.version.isAfter(lastGone)) lastGone = gone.version;
   }
 
   void leave(NoteSender sender, MemberNote.Leave leave, long nowNanos) {
@@ -119,7 +125,7 @@ final class TabEntry {
     for (Claim claim : claims) {
       if (nowNanos >= claim.expiryNanos()) continue;
       long connection = StoredRoster.connection(claim.sender.id, claim.member.serial());
-      if (endedBefore.contains(connection) || (departure != null && departure.ends(claim))) {
+      if (endedBefore.contains(connection) || hasLeft(claim)) {
         ended.add(connection);
       } else {
         best = best == null ? claim : best.orRather(claim);
@@ -127,6 +133,11 @@ final class TabEntry {
     }
     if (inherited != null || best == null) return inherited;
     return new Listing(best.member.rest(), best.expiryNanos());
+  }
+
+  private boolean hasLeft(Claim claim) {
+    return (departure != null && departure.ends(claim))
+        || (claim.member.isLost() && lastGone != null && lastGone.isAfter(claim.version));
   }
 
   /** Time alone will change it, even if its senders go on being heard. */
