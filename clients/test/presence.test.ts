@@ -146,6 +146,29 @@ test('usePresence clears a state that goes back to undefined', async (t) => {
   await page.getByText('card null').waitFor({ timeout: 10_000 });
 });
 
+test('usePresence gives a state that is too large as its error, and keeps the last', async (t) => {
+  const { page, shows } = await render(
+    t,
+    cluster,
+    `import { useLantern, usePresence } from 'lantern-client/react';
+    function App() {
+      const [card, setCard] = useState('x'.repeat(300));
+      window.setCard = setCard;
+      const lantern = useLantern({ addresses, user: 'ana', token: () => get('/token') });
+      const { members, error } = usePresence(lantern, 'lisbon/acme/large', card);
+      return <p>{String(members[0]?.state)} {error?.code ?? 'fits'}</p>;
+    }`,
+    { '/token': () => guest('ana') },
+  );
+  await shows('null too_large');
+  await page.evaluate('setCard(7)');
+  await shows('7 fits');
+  await page.evaluate("setCard('é'.repeat(128))");
+  await shows('7 too_large');
+  await page.evaluate('setCard(8)');
+  await shows('8 fits');
+});
+
 test('a page in the back/forward cache leaves, and comes back with no gap', async (t) => {
   const topic = 'lisbon/acme/cached';
   const [address = ''] = cluster.addresses('lisbon');

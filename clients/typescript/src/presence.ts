@@ -1,4 +1,5 @@
 import { reconnectMs } from './backoff.ts';
+import { ageMs, type Moment, now } from './clock.ts';
 import type { Connection } from './connection.ts';
 import { LanternError, notify } from './error.ts';
 import type { HomeState } from './frames.ts';
@@ -47,6 +48,8 @@ const MAX_STATE_BYTES = 256;
 const STATE_EVERY_MS = 100;
 /** After an outage, everyone's events come before anyone's roster. */
 const REJOIN_WITHIN_MS = 5_000;
+/** By then, a socket that was dead when it took a leave has been unlisted anyway. */
+const REPEAT_LEAVE_MS = 45_000;
 const PASSING_ERRORS = new Set(['overloaded', 'not_ready']);
 
 /** One client's rooms. It is in each once, however many parts of the page have joined it. */
@@ -55,8 +58,8 @@ export class Rooms {
   readonly #id = Math.random().toString(36).slice(2, 10);
   readonly #host: RoomHost;
   readonly #left: (topic: string) => void;
-  /** The rooms that it has left with no socket to say so on. */
-  readonly #untold = new Set<string>();
+  /** The rooms that it has left, with when a socket first took that news, if one has. */
+  readonly #leaves = new Map<string, Moment | undefined>();
   #hasOpened = false;
 
   constructor(host: RoomHost, left: (topic: string) => void) {
@@ -68,6 +71,7 @@ export class Rooms {
     if (!options.onRoster) throw new TypeError('join needs onRoster');
     const state = options.state === undefined ? undefined : jsonOf(options.state);
     const forget = (mayBeListed: boolean) => {
+      this.#forgetOldLeaves();
       if (mayBeListed) this.#sayItHasLeft(topic);
       if (this.byTopic.delete(topic)) this.#left(topic);
     };
@@ -86,7 +90,8 @@ export class Rooms {
   restart(): void {
     const waitMs = this.#hasOpened ? Math.random() * REJOIN_WITHIN_MS : 0;
     this.#hasOpened ||= this.#host.connection.isOpen;
-    for (const topic of [...this.#untold]) this.#sayItHasLeft(topic);
+    this.#forgetOldLeaves();
+    for (const [topic, toldAt] of [...this.#leaves]) this.#sayItHasLeft(topic, toldAt);
     for (const room of this.byTopic.values()) room.restart(waitMs);
   }
 
@@ -101,11 +106,17 @@ export class Rooms {
   }
 
   /** With the tab's id, since it may have joined only on an earlier socket. */
-  #sayItHasLeft(topic: string): void {
+  #sayItHasLeft(topic: string, toldAt?: Moment): void {
     const { connection } = this.#host;
     connection.send({ type: 'leave', topic, id: this.#id });
-    if (connection.isOpen) this.#untold.delete(topic);
-    else this.#untold.add(topic);
+    this.#leaves.set(topic, toldAt ?? (connection.isOpen ? now() : undefined));
+  }
+
+  #forgetOldLeaves(): void {
+    for (const [topic, toldAt] of this.#leaves) {
+      const isOld = toldAt !== undefined && ageMs(toldAt) >= REPEAT_LEAVE_MS;
+      if (isOld || this.byTopic.get(topic)?.hasEverJoined) this.#leaves.delete(topic);
+    }
   }
 }
 
@@ -138,6 +149,10 @@ class Room {
     this.#id = id;
     this.#host = host;
     this.#forget = forget;
+  }
+
+  get hasEverJoined(): boolean {
+    return this.#hasEverJoined;
   }
 
   get awaitsRejoin(): boolean {
@@ -250,9 +265,13 @@ class Room {
 
 function jsonOf(state: unknown): string {
   const json = JSON.stringify(state) ?? 'null';
-  // Some runtimes have no `TextEncoder`.
-  if (encodeURIComponent(json).replace(/%../g, '.').length > MAX_STATE_BYTES) {
-    throw new LanternError('too_large', 'a state is at most 256 bytes of JSON');
-  }
+  const refusal = refusalOfState(json);
+  if (refusal) throw refusal;
   return json;
+}
+
+export function refusalOfState(json = 'null'): LanternError | undefined {
+  // Some runtimes have no `TextEncoder`.
+  if (encodeURIComponent(json).replace(/%../g, '.').length <= MAX_STATE_BYTES) return undefined;
+  return new LanternError('too_large', 'a state is at most 256 bytes of JSON');
 }

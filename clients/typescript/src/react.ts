@@ -1,10 +1,10 @@
 // Everything here starts in an effect and ends in its clean-up, so StrictMode may run it twice.
 
-import { useEffect, useRef } from 'react';
+import { useEffect, useMemo, useRef } from 'react';
 import type { LanternError } from './error.ts';
 import { followInGroup } from './groups.ts';
 import { Lantern, type LanternOptions } from './lantern.ts';
-import type { Member, Membership } from './presence.ts';
+import { type Member, type Membership, refusalOfState } from './presence.ts';
 import { signedOut, useLatest, useOwned, users } from './react-owned.ts';
 import { check, checkTopic, type Snapshot } from './snapshot.ts';
 import type { LanternEvent, Position, Reset, TopicState } from './subscription.ts';
@@ -171,7 +171,9 @@ export function usePresence<State = unknown, Info = unknown>(
   topic: string,
   state?: State,
 ): PresenceView<State, Info> {
-  const latest = useLatest(state);
+  const json = JSON.stringify(state);
+  const refusal = useMemo(() => refusalOfState(json), [json]);
+  const latest = useLatest(refusal ? undefined : state);
   const membership = useRef<Membership<State | undefined>>(undefined);
   const opening: PresenceView<State, Info> = { ...NOBODY, status: 'connecting' };
   const shown = useOwned([lantern, topic], { ...opening, ...signedOut(lantern) }, (show) => {
@@ -195,8 +197,12 @@ export function usePresence<State = unknown, Info = unknown>(
   const hasHadState = useRef(false);
   // biome-ignore lint/correctness/useExhaustiveDependencies: an equal state need not be sent.
   useEffect(() => {
+    if (refusal) return;
     hasHadState.current ||= state !== undefined;
     if (hasHadState.current) membership.current?.setState(state);
-  }, [JSON.stringify(state)]);
-  return shown;
+  }, [json]);
+  return useMemo(
+    () => (refusal && !shown.error ? { ...shown, error: refusal } : shown),
+    [shown, refusal],
+  );
 }

@@ -68,3 +68,25 @@ test('a client that closes before it has joined again says which tab has left', 
   lantern.close();
   ok(next.requests().some(({ id }) => id === room.id));
 });
+
+test('a leave on a socket that turns out to be dead is sent again', async (t) => {
+  const { room, accepted } = await joining(t);
+  room.leave();
+  for (const which of ['second', 'third']) {
+    deepEqual((await accepted()).requests(), [{ type: 'leave', topic: TOPIC, id: room.id }], which);
+  }
+});
+
+test('but not once the tab has joined again', async (t) => {
+  const { lantern, room, accepted } = await joining(t);
+  room.leave();
+  lantern.join(TOPIC, { onRoster() {} });
+  deepEqual((await accepted()).requests(), []);
+});
+
+test('nor once a dead socket would have been unlisted', async (t) => {
+  const { room, socket, accepted, idle } = await joining(t);
+  room.leave();
+  await idle(socket, 60);
+  deepEqual((await accepted()).requests(), []);
+});
