@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import lantern.KnownBug;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.base.presence.StoredRoster;
@@ -172,6 +173,25 @@ class TabVersionsTest {
   @Test
   void evenWithTheShortestThatIsAllowed() {
     requireAStayWithRetention(ofSeconds(1));
+  }
+
+  /** Its port would have called it lost after 10 s. */
+  @Test
+  @KnownBug("silent-member-outstays-its-gateway")
+  void aSilentMemberGoesInTimeThoughItsGatewayDies() {
+    open(Settings.of(3));
+    var gateway = world.addGateway(room.home());
+    world.settle();
+    Guest bob = join(gateway);
+    bob.changeState();
+    world.runFor(Duration.ofMillis(100));
+    bob.vanish(true);
+    world.runFor(Duration.ofMillis(9700));
+
+    gateway.kill(false);
+
+    world.runFor(Duration.ofMillis(30_300));
+    assertEquals(1, ana.count);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.batch.Packer;
 import lantern.base.log.Room;
@@ -129,6 +130,25 @@ class SmallDiskTest {
     burst(6, world.in(0).getFirst());
     assertFullWithRoomToWork(world.in(1));
     assertAllIsWellAfter(RETENTION.plus(TO_ERASE));
+  }
+
+  /** A copy that is not yet whole reports nothing as received, so nothing expires. */
+  @Test
+  @KnownBug("small-disk-never-refills")
+  void soDoesOneThatStartsOnAnEmptyDiskAndCannotHoldWhatWasKeptForIt() {
+    create(LONG_HOLD, 1, 1);
+    shrink(world.in(1), 4);
+    var small = world.settle().runFor(RETENTION.plus(TO_ERASE)).in(1).getFirst().kill();
+    burst(5, world.in(0).getFirst());
+
+    world.judge.excuseLoss(small.region);
+    small.wipe();
+    shrink(world.in(1), 4);
+    small.start();
+    world.runFor(ofSeconds(20));
+    assertFullWithRoomToWork(world.in(1));
+
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE).multipliedBy(2));
   }
 
   /** The home waits for it, so no snapshot comes: only word of expiry can make room. */
