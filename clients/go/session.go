@@ -35,7 +35,6 @@ type session struct {
 	// Only the reading goroutine uses these.
 	patience   time.Duration
 	isAccepted bool
-	homes      map[string]bool
 
 	// The connection's lock guards the rest.
 	outbox []request
@@ -48,7 +47,7 @@ type session struct {
 func newSession(conn *connection, socket *websocket.Conn, t token, patience time.Duration) *session {
 	s := &session{
 		conn: conn, shared: conn.shared, socket: socket, patience: patience,
-		hasOutput: make(signal, 1), hasRoom: make(signal, 1), homes: map[string]bool{},
+		hasOutput: make(signal, 1), hasRoom: make(signal, 1),
 		asked: map[string]*stream{}, parked: map[*stream]bool{}, leaving: map[string]int{},
 	}
 	s.token.Store(&t)
@@ -76,11 +75,7 @@ func (s *session) run(ctx context.Context) error {
 	go s.renewTokens(own)
 	err := s.read()
 	s.locked(func() { s.conn.session = nil })
-	for home := range s.homes {
-		if ctx.Err() == nil {
-			s.shared.onStatus(Status{Home: home, State: "cut_off"})
-		}
-	}
+	s.shared.statuses.withdraw(s, ctx.Err() == nil)
 	if os.IsTimeout(err) {
 		return errSilent
 	}
@@ -130,8 +125,7 @@ func (s *session) receive(m *message) error {
 	case m.Type == "seal":
 		s.shared.keepSeal(m.Home, m.Seal)
 	case m.Type == "status":
-		s.homes[m.Home] = true
-		s.shared.onStatus(Status{m.Home, m.State, time.Duration(m.LagMs) * time.Millisecond})
+		s.shared.statuses.hear(s, Status{m.Home, m.State, time.Duration(m.LagMs) * time.Millisecond})
 	}
 	return nil
 }

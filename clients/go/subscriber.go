@@ -23,7 +23,7 @@ type subscriber struct {
 	tokens    *tokens
 	dialer    websocket.Dialer
 	onError   func(error)
-	onStatus  func(Status)
+	statuses  *statuses
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 
@@ -39,7 +39,7 @@ func newSubscriber(config Config, directory directory, tokens *tokens) *subscrib
 		directory: directory,
 		tokens:    tokens,
 		onError:   config.OnError,
-		onStatus:  config.OnStatus,
+		statuses:  newStatuses(config.OnStatus),
 		seals:     map[string]string{},
 		dialer: websocket.Dialer{
 			Proxy:            http.ProxyFromEnvironment,

@@ -1,11 +1,13 @@
-# Publishes waited for a token function though they had a good token
+# Publishes waited for a token function that hung, though the token in hand was good
 
-**Found by** a model that was testing the TypeScript publisher.
+**Found by** a model that was testing the libraries on real processes.
 
-**Cause.** `Tokens.get` always waited for a renewal that was due, for up to 10 s.
+**How it showed.** With the token service silent, publishes took 10 s in TypeScript, Python and Go, or failed under a timeout of 5 s.
 
-**Fix.** It starts the renewal, and gives the token in hand. A connection still waits, with `newest`, since it must send the new token when that comes.
+**Cause.** Each waited for a renewal that was under way.
 
-**Test.** `hung-token.test.ts`.
+**Fix.** They wait only if the token has under a second left. TypeScript's sockets still wait, with `Tokens.newest`, since they must send the new token when it comes.
 
-**Cost.** A publish can leave with a token that is about to expire. It is then refused, and sent again with a new one.
+**Test.** `TestAGoodTokenServesWhileItsRenewalHangs`, and `hung-token.test.ts`.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# Python's status stayed `lagging` after a second reader had left
+# The status stayed `lagging` after a second reader had left
 
 **Found by** a model that was testing the libraries.
 
@@ -6,6 +6,6 @@
 
 **Fix.** When a socket is no longer needed, the status of one that is still open is reported again, if it differs.
 
-**Test.** `test_the_status_is_live_again_once_a_replaying_reader_has_left`.
+**Test.** `test_the_status_is_live_again_once_a_replaying_reader_has_left`, and its like in Go, which had the same mistake.
 
 **Cost.** None.

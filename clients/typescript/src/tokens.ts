@@ -53,10 +53,9 @@ export class Tokens {
   /** A token that is still good serves while the next is fetched. */
   async get(): Promise<string | undefined> {
     const newest = this.newest();
-    const unexpired = this.#unexpired;
-    if (unexpired === undefined) return newest;
+    if (!this.#last || steadyMs() + SHORTEST_USE_MS > this.#last.expiresAtMs) return newest;
     newest.catch(() => {}); // The first caller that is left with no token hears of it.
-    return unexpired;
+    return this.#last.token;
   }
 
   /** Rejects with `no_token` if the application's function fails or hangs, and no token is left. */
@@ -86,10 +85,6 @@ export class Tokens {
     this.#last = undefined;
   }
 
-  get #unexpired(): string | undefined {
-    return this.#last && steadyMs() < this.#last.expiresAtMs ? this.#last.token : undefined;
-  }
-
   #use(token: string, leftMs: number): void {
     const lifeMs = Math.max(2 * SHORTEST_USE_MS, leftMs);
     this.#renewAtMs = steadyMs() + lifeMs * (0.5 + Math.random() / 6);
@@ -115,8 +110,7 @@ export class Tokens {
     } catch (cause) {
       this.#renewAtMs = steadyMs() + SHORTEST_USE_MS + reconnectMs(this.#failures++);
       this.#failure = new LanternError('no_token', `the token function failed: ${cause}`);
-      const unexpired = this.#unexpired;
-      if (unexpired !== undefined) return unexpired;
+      if (this.#last && steadyMs() < this.#last.expiresAtMs) return this.#last.token;
       throw this.#failure;
     } finally {
       clearTimeout(timer);
