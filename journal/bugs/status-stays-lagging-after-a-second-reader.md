@@ -6,6 +6,6 @@
 
 **Fix.** When a socket is no longer needed, the status of one that is still open is reported again, if it differs.
 
-**Test.** `test_the_status_is_live_again_once_a_replaying_reader_has_left`, and its like in Go, which had the same mistake.
+**Test.** `test_the_status_is_live_again_once_a_replaying_reader_has_left`, and its likes in Go and Java, which had the same mistake.
 
 **Cost.** None.

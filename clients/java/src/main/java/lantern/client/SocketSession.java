@@ -2,11 +2,9 @@ package lantern.client;
 
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +36,6 @@ final class SocketSession implements AutoCloseable {
   /** Unanswered unsubscribes. Until then, a topic's frames belong to its earlier stream. */
   private final Map<String, Integer> leaving = new HashMap<>();
 
-  private final Set<String> homes = new HashSet<>();
   private final Set<ValueReader> withValues = new LinkedHashSet<>();
   private @Nullable Thread renewal;
   private boolean isAccepted;
@@ -117,11 +114,6 @@ final class SocketSession implements AutoCloseable {
     return System.nanoTime() / 1_000_000;
   }
 
-  /** Tells the application that the homes which this socket served are out of reach. */
-  void reportLoss() {
-    for (var home : homes) settings.report(new HomeLag(home, "cut_off", OptionalLong.empty()));
-  }
-
   void wake() {
     socket.wake();
   }
@@ -155,9 +147,10 @@ final class SocketSession implements AutoCloseable {
       case "seal" -> seals.put(frame.text("home"), frame.text("seal"));
       case "status" -> {
         deliverValues();
-        var home = frame.text("home");
-        homes.add(home);
-        settings.report(new HomeLag(home, frame.text("state"), frame.optionalNumber("lag_ms")));
+        var lag =
+            new HomeLag(frame.text("home"), frame.text("state"), frame.optionalNumber("lag_ms"));
+        settings.lags().note(this, lag);
+        settings.report(lag);
       }
       default -> {} // Later versions may add types.
     }

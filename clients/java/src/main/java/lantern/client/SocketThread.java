@@ -156,7 +156,7 @@ final class SocketThread extends Thread {
       }
     } finally {
       current = null;
-      if (!openReaders().isEmpty()) session.reportLoss();
+      settings.lags().withdraw(session, !openReaders().isEmpty()).forEach(settings::report);
       if (session.isAccepted()) refusals = 0;
       if (timedOut) timeouts++;
       if (Moment.now().steadyMillis() >= stableAtMillis) {

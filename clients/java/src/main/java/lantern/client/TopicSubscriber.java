@@ -35,7 +35,8 @@ public final class TopicSubscriber implements AutoCloseable {
       @Nullable TokenSource tokens,
       boolean isTokenFixed,
       Consumer<SubscribeException> onTrouble,
-      Consumer<HomeLag> onLag) {
+      Consumer<HomeLag> onLag,
+      SocketLags lags) {
     void report(SubscribeException trouble) {
       tell(onTrouble, trouble);
     }
@@ -61,7 +62,9 @@ public final class TopicSubscriber implements AutoCloseable {
     var http = from.http != null ? from.http : Endpoints.defaultHttp();
     this.ownsHttp = from.http == null;
     this.endpoints = from.endpoints;
-    this.settings = new Settings(http, from.tokens, from.isTokenFixed, from.onTrouble, from.onLag);
+    this.settings =
+        new Settings(
+            http, from.tokens, from.isTokenFixed, from.onTrouble, from.onLag, new SocketLags());
   }
 
   /** Replicas or their load balancers. All count as equal. */

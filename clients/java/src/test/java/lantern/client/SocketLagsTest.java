@@ -1,0 +1,22 @@
+package lantern.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class SocketLagsTest {
+  @Test
+  void theHomeIsLiveAgainOnceAReplayingReaderHasLeft() {
+    var lags = new SocketLags();
+    var live = new HomeLag("lisbon", "live", OptionalLong.of(5));
+    lags.note("first", live);
+    lags.note("second", new HomeLag("lisbon", "lagging", OptionalLong.of(5_000)));
+
+    assertEquals(List.of(live), lags.withdraw("second", false));
+    assertEquals(
+        List.of(new HomeLag("lisbon", "cut_off", OptionalLong.empty())),
+        lags.withdraw("first", true));
+  }
+}
