@@ -1,4 +1,4 @@
-# Two replicas on a drill's folders take publishes (open)
+# Two replicas on a drill's folders take publishes (partly open)
 
 **Found by** the model that [kept the third from erasing itself](two-drill-folders-erase-the-real-one.md), by reading. The simulator then showed it.
 
@@ -6,8 +6,19 @@
 
 **Cause.** The three logs look the same after a drill as after a restore that the third has missed.
 
-**A fix that is not built in.** After a restore, nobody works in the old epoch again. So each replica could note in its folder when it last saw its home work, and tell its rivals. A history would stop if one of its voters had worked in an epoch after this history ended it. That rests on wall clocks, so a wrong one could stop a home until its stray is emptied. The same file of notes would let the evidence of `slow-clock-hides-a-rollback`, and the count of `non-keeper-refuses-a-healthy-home`, outlive a restart.
+**Fix, for the usual way to make the mistake.** Two of three go on alone only if their markers prove their disks, so the drill must have run on the same machines since their last boot. Each path has its own marker, and the drill's stayed valid while the replica went on at another path. The rollback guard shows that: it has a file for each path. A marker now proves nothing if another path's file shares an epoch with its own, and was written later. The start counts as a reboot, so the two need a recovery, which the third refuses.
 
-Until the two hear the third, no fix exists. They hold exactly what a real restore leaves, and two of three must work.
+**Options.** The folder could count as suspect. But the real folder is the superseded one just after a drill, and a suspect folder gives way. One marker for each replica would make clusters that share a machine and their replicas' names void each other's.
 
-**Test.** Three in `OutnumberedTest`, marked `drill-folders-take-publishes`.
+**Test.** `OutnumberedTest.theTwoTakeNoPublishesIfTheirRollbackGuardsShowThatTheyHaveWorkedSince`, and two in `RollbackGuardTest`.
+
+**Cost.** After a drill on a region's own machines, their next start counts as a reboot. If most of them restart together, all must be up.
+
+## What is left
+
+| Case | Why |
+|---|---|
+| The drill was the last thing to run on those two machines, or had another `CACHE_DIRECTORY` | They hold exactly what a real restore leaves, and two of three must work. Stopping on the third's word would let one old disk stop a home |
+| The third's folder is a copy, and gives way | It holds just what a backup from before a real restore does |
+
+Three tests in `OutnumberedTest` show those, and are marked `drill-folders-take-publishes`.

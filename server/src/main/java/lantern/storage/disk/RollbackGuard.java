@@ -59,6 +59,14 @@ interface RollbackGuard extends Closeable {
   /** Among all its readings, which may be of several volumes. */
   long furthestDistance();
 
+  /**
+   * Whether, on opening, this replica had last worked on another copy of this folder, as in a
+   * drill. Each copy has its own marker, which then proves nothing.
+   */
+  default boolean isSuperseded() {
+    return false;
+  }
+
   /** Any thread. */
   default GuardState state() {
     return GuardState.ON;
@@ -84,9 +92,7 @@ interface RollbackGuard extends Closeable {
       if (entry.position() > now.position) return;
       if (!before.equals(Epoch.NONE) && !before.equals(entry.epoch())) {
         var ended = new History(lane, before);
-        if (reading(ended).position < entry.position()) {
-          set(ended, new Reading(entry.position(), now.term, now.distance));
-        }
+        set(ended, reading(ended).orFurther(new Reading(entry.position(), now.term, now.distance)));
       }
       before = entry.epoch();
     }

@@ -12,6 +12,7 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -56,6 +57,13 @@ final class RollbackGuardFile implements RollbackGuard {
     }
   }
 
+  /**
+   * What the files of the replica's other paths say.
+   *
+   * @param isLater one that shares an epoch with this path's was written after it
+   */
+  record Elsewhere(Map<History, Reading> furthest, boolean isLater) {}
+
   private static final int BODY_BYTES = Integer.BYTES + 4 * Long.BYTES;
   private static final int READING_BYTES = Envelope.HEADER_BYTES + BODY_BYTES;
 
@@ -78,7 +86,7 @@ final class RollbackGuardFile implements RollbackGuard {
   private final Output output;
   private final GuardState ofPlace;
   private final long syncEveryNanos;
-  private final Map<History, Reading> elsewhere;
+  private final Elsewhere elsewhere;
   private final Thread writer;
   private final Thread syncer;
 
@@ -111,7 +119,7 @@ final class RollbackGuardFile implements RollbackGuard {
       Output output,
       GuardState ofPlace,
       SequencedMap<History, Reading> own,
-      Map<History, Reading> elsewhere,
+      Elsewhere elsewhere,
       Duration syncEvery) {
     this.output = output;
     this.ofPlace = ofPlace;
@@ -132,11 +140,12 @@ final class RollbackGuardFile implements RollbackGuard {
     Path path = path(place, folder, self);
     var channel = PrivateFile.open(path, ownFile);
     try {
+      var own = read(channel);
       return new RollbackGuardFile(
           new ChannelOutput(channel),
           judge(place, folder),
-          read(channel),
-          readOthers(path, self, ownFile),
+          own,
+          readOthers(path, own.keySet(), self, ownFile),
           SYNC_EVERY);
     } catch (IOException failure) {
       channel.close();
@@ -164,13 +173,16 @@ final class RollbackGuardFile implements RollbackGuard {
     return UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
   }
 
-  private static Map<History, Reading> readOthers(Path path, ReplicaId self, Path ownFile) {
+  private static Elsewhere readOthers(Path path, Set<History> own, ReplicaId self, Path ownFile) {
+    boolean isLater = false;
     var furthest = new HashMap<History, Reading>();
     try (var files = Files.newDirectoryStream(path.resolveSibling(""), prefix(self) + "*")) {
       for (Path file : files) {
         if (file.getFileName().equals(path.getFileName())) continue;
         try (var channel = PrivateFile.open(file, ownFile)) {
-          read(channel).forEach((history, it) -> furthest.merge(history, it, Reading::orFurther));
+          var readings = read(channel);
+          readings.forEach((history, it) -> furthest.merge(history, it, Reading::orFurther));
+          isLater |= !Collections.disjoint(own, readings.keySet()) && wasWrittenAfter(file, path);
         } catch (IOException failure) {
           DiskHealth.LOG.log(DEBUG, "Cannot read the rollback guard {0}: {1}", file, failure);
         }
@@ -178,7 +190,14 @@ final class RollbackGuardFile implements RollbackGuard {
     } catch (IOException | DirectoryIteratorException failure) {
       DiskHealth.LOG.log(DEBUG, "Cannot list the rollback guards: {0}", failure);
     }
-    return furthest;
+    return new Elsewhere(furthest, isLater);
+  }
+
+  /** A time that is yet to come is a wrong clock's, and would outrank every later write. */
+  private static boolean wasWrittenAfter(Path one, Path other) throws IOException {
+    var time = Files.getLastModifiedTime(one);
+    return time.compareTo(Files.getLastModifiedTime(other)) > 0
+        && time.toMillis() <= System.currentTimeMillis();
   }
 
   private static SequencedMap<History, Reading> read(FileChannel channel) throws IOException {
@@ -200,15 +219,20 @@ final class RollbackGuardFile implements RollbackGuard {
   @Override
   public synchronized Reading reading(History history) {
     return own.getOrDefault(history, Reading.NONE)
-        .orFurther(elsewhere.getOrDefault(history, Reading.NONE));
+        .orFurther(elsewhere.furthest.getOrDefault(history, Reading.NONE));
   }
 
   @Override
   public synchronized long furthestDistance() {
-    return Stream.concat(own.values().stream(), elsewhere.values().stream())
+    return Stream.concat(own.values().stream(), elsewhere.furthest.values().stream())
         .mapToLong(Reading::distance)
         .max()
         .orElse(0);
+  }
+
+  @Override
+  public boolean isSuperseded() {
+    return elsewhere.isLater;
   }
 
   @Override

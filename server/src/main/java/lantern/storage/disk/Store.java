@@ -331,7 +331,7 @@ final class Store {
               context,
               files.getOrDefault(context.lane(), List.of()),
               Optional.ofNullable(isHome ? logged.get(id.number()) : null),
-              wal.isProven(),
+              wal.isProven() && !rollbackGuard.isSuperseded(),
               isCopy);
       var helpers =
           new DiskLog.Helpers(

@@ -41,6 +41,23 @@ class OutnumberedTest {
   }
 
   @Test
+  void theTwoTakeNoPublishesIfTheirRollbackGuardsShowThatTheyHaveWorkedSince() {
+    var folders = drillAndGoOn();
+    putOn(folders.drilled, mistaken);
+    mistaken.forEach(it -> it.disk.rollbackGuard.isSuperseded = true);
+
+    mistaken.forEach(Machine::start);
+    assertTheTwoRefusePublishes();
+    home.forEach(it -> it.kill().start());
+    assertTheTwoRefusePublishes();
+
+    putOn(folders.real, mistaken);
+    mistaken.forEach(it -> it.disk.rollbackGuard.isSuperseded = true);
+    world.settle();
+    assertFalse(sound.logs.get(world.topics.getFirst().lane(world.topology)).wasDropped);
+  }
+
+  @Test
   @KnownBug("drill-folders-take-publishes")
   void theTwoTakeNoPublishesOnceTheyHaveHeardIt() {
     putOn(drillAndGoOn().drilled, mistaken);

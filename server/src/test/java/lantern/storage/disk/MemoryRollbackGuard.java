@@ -8,6 +8,14 @@ public final class MemoryRollbackGuard implements RollbackGuard {
   private final Map<History, Reading> readings = new HashMap<>();
   Runnable onAwait = () -> {};
 
+  /** Stands for another path's file that was written later, until this one is written again. */
+  public boolean isSuperseded;
+
+  @Override
+  public boolean isSuperseded() {
+    return isSuperseded;
+  }
+
   @Override
   public Reading reading(History history) {
     return readings.getOrDefault(history, Reading.NONE);
@@ -16,6 +24,7 @@ public final class MemoryRollbackGuard implements RollbackGuard {
   @Override
   public void set(History history, Reading reading) {
     readings.put(history, reading);
+    isSuperseded = false;
   }
 
   @Override

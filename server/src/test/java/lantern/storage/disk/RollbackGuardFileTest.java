@@ -138,6 +138,11 @@ class RollbackGuardFileTest {
           @Override
           public void close() {}
         };
-    return new RollbackGuardFile(output, GuardState.ON, new LinkedHashMap<>(), Map.of(), syncEvery);
+    return new RollbackGuardFile(
+        output,
+        GuardState.ON,
+        new LinkedHashMap<>(),
+        new RollbackGuardFile.Elsewhere(Map.of(), false),
+        syncEvery);
   }
 }

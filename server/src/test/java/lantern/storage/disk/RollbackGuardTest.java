@@ -1,11 +1,15 @@
 package lantern.storage.disk;
 
+import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -110,6 +114,34 @@ class RollbackGuardTest {
     folder = Files.move(folder, mounts.resolve("moved"));
 
     assertEquals(JOINED.unproven(), hardStateAfterAReboot());
+  }
+
+  @Test
+  void aFolderIsNotProvenOnceItsReplicaHasWorkedOnAnotherCopy() throws IOException {
+    assertEquals(JOINED.unproven(), hardStateBeside(rollbackGuardAtSnapshot, ofSeconds(5)));
+  }
+
+  @Test
+  void butItIsBesideAnEarlierCopyOrAnotherClustersFolderOrAWrongClocksFile() throws IOException {
+    assertEquals(JOINED, hardStateBeside(rollbackGuardAtSnapshot, ofSeconds(-5)));
+    assertEquals(JOINED, hardStateBeside(new byte[0], ofSeconds(5)));
+    assertEquals(JOINED, hardStateBeside(rollbackGuardAtSnapshot, Duration.ofDays(9)));
+  }
+
+  /** After a restart with no reboot, beside another path's file that was written so much later. */
+  private HardState hardStateBeside(byte[] readings, Duration later) throws IOException {
+    try (Disk disk = Disk.open(folder, systemDisk, "", SELF, TOPOLOGY, () -> {})) {
+      disk.log(StoreRig.FIRST).store(JOINED);
+    }
+    Path drill = Files.createDirectories(mounts.resolve("drill"));
+    Path other = Files.write(RollbackGuardFile.path(systemDisk, drill, SELF), readings);
+    Files.setPosixFilePermissions(other, Files.getPosixFilePermissions(rollbackGuard));
+    var stopped = Instant.now().minusSeconds(60);
+    Files.setLastModifiedTime(rollbackGuard, FileTime.from(stopped));
+    Files.setLastModifiedTime(other, FileTime.from(stopped.plus(later)));
+    var found = new HardState[1];
+    run(log -> found[0] = log.hardState());
+    return found[0];
   }
 
   /**
