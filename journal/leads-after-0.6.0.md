@@ -4,7 +4,6 @@ Models that tested 0.6.0 and its first fixes suspected these, and did not show t
 
 | Area | Lead |
 |---|---|
-| Strays | `ReportedVoters.hear` lets a replica that lags lower the count |
 | Residency | A home that is rebuilt out of reach, during a pending widening, may widen every list. `Origin.isCopy` is also true of a new folder, so a record that was just inherited is distrusted |
 | The hold | A replica that was long isolated, and leads within 5 s of a cut, may end it. Three tries held |
 | Keys | A key ages from its batch's write, so a retry across a long outage may be stored twice |

@@ -16,4 +16,8 @@ The first version remembered the number in the mandate, which includes replicas 
 
 **Test.** `NonKeeperTest`, for both reasons to keep no lane, and `FormingCheckTest`.
 
-**Cost.** The count is only in memory. Suppose that half or more of a home's listed replicas neither vote nor run, as early in a move. Such a replica then refuses that home's publishes if it restarts, or if it was cut off while those voters were removed. That ends when they start, or leave the file. It is open, as `non-keeper-refuses-a-healthy-home`, and storing the count in the folder would mend the restart. Earlier releases skip the new number.
+**Cost.** Suppose that half or more of a home's listed replicas neither vote nor run, as early in a move. Such a replica refused that home's publishes after each restart, since the count was only in memory. It is now kept in the file `homes`, and is believed as a keeper's log is. Earlier releases skip the new number.
+
+**Still open,** as `non-keeper-refuses-a-healthy-home`. A replica refuses such a home if it was cut off while those voters were removed, or starts on an empty folder. It sees just what it would if a stray ran alone and the real voters were cut off, so no fix exists that loses nothing.
+
+**A lead that was no bug.** A replica that lags could report a count from before its home grew. But reports are taken only from one that has just seen its home commit, and its next report replaces that one. A cut a moment earlier would leave the same count.

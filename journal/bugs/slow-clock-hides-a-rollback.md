@@ -1,17 +1,13 @@
-# A rebuild under a slow clock hid a later rollback from the other regions
+# A region forgot its evidence of a rollback when it restarted
 
-**Found by** a model that read how epochs are ranked, and shown in the simulator.
+**Found by** the model that made regions keep the ends of the copies that they drop.
 
-**How it showed.** A home was rebuilt while its clock was behind, so its new epoch had the earlier date. It then went back to unmarked snapshots from before. It took the other region's epoch for one that it had replaced, and gave numbers out again.
+**How it showed.** A home was rebuilt under a slow clock, the other region restarted, and the home went back to unmarked snapshots from before. It kept their epoch, and gave numbers out again.
 
-**Cause.** The region had held the lost entries, but forgot them when it dropped its copy for the rebuilt home's. Only dates were left.
+**Cause.** By their dates the old epoch looked like the later one. The only other evidence was the end of the dropped copy, which was in memory.
 
-**Fix.** A replica keeps the end of each copy that it drops, and tells it to a recovery, or to the leader once that epoch is back. No clock is involved.
+**Fix.** A replica syncs those ends to the file `homes`, within 2 s of each change.
 
-**Options.** A new epoch could take a date past every one that the other regions show. But an epoch's date also voids tokens, so one fast clock would void them for good.
+**Test.** `FaintEvidenceTest.thoughItHasRestartedMeanwhile`, and `NotesFileTest`. The simulator hands the notes from one process to the next, and writes no file.
 
-**Test.** `FaintEvidenceTest.anotherRegionShowsSnapshotsFromBeforeARebuildUnderASlowClock`, and the two after it.
-
-**Cost.** About 30 bytes a minute for each dropped copy, while the home is in its epoch.
-
-**What is left.** The end is kept only in memory, so it is lost once every replica that held it has restarted. `thoughItHasRestartedMeanwhile` shows that, and is marked.
+**Cost.** Two fsyncs when a copy is dropped, or a home's voters change. Earlier releases ignore the file.

@@ -15,6 +15,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Room;
 import lantern.node.replica.CopyAges;
+import lantern.node.replica.HomeNotes;
 import lantern.storage.disk.SimulatedDisk;
 
 /** A replica's host: a disk, a clock, and the process when one runs. */
@@ -77,6 +78,7 @@ public final class Machine extends Host {
   private final List<Runnable> waitingForDisk = new ArrayList<>();
   private int diskHangs;
   private List<CopyAges.Age> copyAges = List.of();
+  private List<HomeNotes.Note> notes = List.of();
   private long restoredToken;
 
   Machine(World world, int number, ReplicaId id) {
@@ -128,6 +130,7 @@ public final class Machine extends Host {
     try {
       process = new Instance(this);
       process.replica.copyAges().recall(copyAges);
+      process.replica.notes().recall(notes);
     } catch (IOException refusal) {
       world.trace(this + " refuses its folder: " + refusal.getMessage());
       world.count("starts refused");
@@ -143,6 +146,7 @@ public final class Machine extends Host {
     }
     List.copyOf(process.ends).forEach(Wires.End::close);
     copyAges = process.replica.copyAges().toKeep();
+    notes = process.replica.notes().toKeep();
     process.end();
     process = null;
     return this;
@@ -250,6 +254,7 @@ public final class Machine extends Host {
   private Machine replaceDisk(Runnable replacement) {
     kill();
     copyAges = List.of();
+    notes = List.of();
     wasReplaced = true;
     diskIsBad = true;
     wasHarmed = true;

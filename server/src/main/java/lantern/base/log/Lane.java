@@ -423,14 +423,21 @@ public final class Lane {
     return drops;
   }
 
-  /** Where this process's earlier copies of another home's lane ended. */
+  /** Takes one of the {@link #testimonies} of an earlier process. */
+  public void recollect(Testimony testimony) {
+    recollection.add(testimony);
+  }
+
+  /** Where this replica's earlier copies of another home's lane ended. */
   public List<Testimony> testimonies() {
     return recollection.all();
   }
 
   /** Those of them that its home should be told now. */
   public List<Testimony> testimonyDue(long nowNanos) {
-    return drops == 0 ? List.of() : recollection.due(committed().epoch(), asOfNanos, nowNanos);
+    return recollection.isEmpty()
+        ? List.of()
+        : recollection.due(committed().epoch(), asOfNanos, nowNanos);
   }
 
   /** Has the index apply some committed entries. Returns whether more can be applied at once. */

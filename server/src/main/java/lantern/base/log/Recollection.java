@@ -47,6 +47,10 @@ public final class Recollection {
                         && other.entry().position() > entry.position());
   }
 
+  public boolean isEmpty() {
+    return kept.isEmpty();
+  }
+
   public List<Testimony> all() {
     return List.copyOf(kept);
   }

@@ -90,6 +90,7 @@ public final class Replica {
   private final Publishing publishing;
   private final RevocationCopier revocations;
   private final CopyAges copyAges;
+  private final HomeNotes notes;
   private final Epoch epochAtStart;
   private final LevelQuestion levelQuestion;
   private final Relay relay;
@@ -176,6 +177,7 @@ public final class Replica {
         new RevocationCopier(
             topology, homeLanes, consensus, levels, publishing, wallMillis, nowNanos);
     copyAges = new CopyAges(region, lanes, nowNanos);
+    notes = new HomeNotes(topology, lanes, consensus.mandates(), nowNanos);
     epochAtStart = homeLanes.getFirst().committed().epoch();
     levelQuestion = new LevelQuestion(region);
     var reserve = new PullWindow.Reserve(budgets.reserveBytes(), budgets.windowBytes());
@@ -327,6 +329,7 @@ public final class Replica {
     }
     upgrade.turn(nowNanos);
     revocations.turn(nowNanos);
+    notes.turn(nowNanos);
     copyAges.turn(home -> standingSinceStart(home, nowNanos), nowNanos);
   }
 
@@ -444,6 +447,10 @@ public final class Replica {
 
   public CopyAges copyAges() {
     return copyAges;
+  }
+
+  public HomeNotes notes() {
+    return notes;
   }
 
   public Standing standing(Region home, long nowNanos) {

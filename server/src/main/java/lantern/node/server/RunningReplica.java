@@ -52,6 +52,7 @@ import lantern.node.net.NetworkReport;
 import lantern.node.net.PeerNetwork;
 import lantern.node.replica.Controls;
 import lantern.node.replica.CopyAges;
+import lantern.node.replica.HomeNotes;
 import lantern.node.replica.PublishInbox;
 import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
@@ -249,6 +250,10 @@ final class RunningReplica implements PublishService, Freshness, Controls {
 
   CopyAges copyAges() {
     return replica.copyAges();
+  }
+
+  HomeNotes notes() {
+    return replica.notes();
   }
 
   SealDesk seals() {

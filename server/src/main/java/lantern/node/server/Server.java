@@ -150,11 +150,15 @@ public final class Server implements LiveConfig.Subject {
     departures =
         new DepartureBook(data.resolve("gateways"), gateways::departed, gateways::gateways);
     var ages = new AgesFile(data.resolve("ages"), replica.copyAges());
+    var notes = new NotesFile(data.resolve("homes"));
+    replica.notes().recall(notes.read());
     var scribe =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("small-files").daemon().factory());
     scribe.scheduleWithFixedDelay(departures::save, 1, 1, TimeUnit.SECONDS);
     scribe.scheduleWithFixedDelay(ages::save, 1, 1, TimeUnit.SECONDS);
+    scribe.scheduleWithFixedDelay(
+        () -> notes.save(replica.notes().toKeep()), 1, 1, TimeUnit.SECONDS);
     replica.start(peerAddress, gateways.networks());
     Admin.start(
         binding.of(listed.admin()),

@@ -74,6 +74,16 @@ final class Electorates implements Mandates {
     reported.hear(topology.lanes(topology.regionOf(speaker)).get(lane), earlier, latest);
   }
 
+  @Override
+  public int reportedVoters(LaneId lane) {
+    return reported.lastReport(lane);
+  }
+
+  @Override
+  public void recallVoters(LaneId lane, int count) {
+    reported.recall(lane, count);
+  }
+
   /** A speaker must pass in every lane, so one lane that is kept here judges for the others. */
   private boolean isBacked(Mandate mandate, LaneId lane) {
     if (lanes.get(lane) instanceof Lane copy && copy.isKept()) return isBacked(mandate, copy);

@@ -33,6 +33,15 @@ final class ReportedVoters {
     if (backs(lane, earlier) || backs(lane, latest)) counts.put(lane, latest.seats());
   }
 
+  /** 0 if there has been none. */
+  int lastReport(LaneId lane) {
+    return counts.getOrDefault(lane, 0);
+  }
+
+  void recall(LaneId lane, int count) {
+    counts.put(lane, count);
+  }
+
   private int count(LaneId lane) {
     int listed = topology.replicas(lane.home()).size();
     return Math.min(listed, counts.getOrDefault(lane, listed));

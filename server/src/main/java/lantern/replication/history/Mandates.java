@@ -1,5 +1,6 @@
 package lantern.replication.history;
 
+import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
 
 /** Keeps one machine from being taken for a whole home by the other regions. */
@@ -16,4 +17,10 @@ public interface Mandates {
    * @param earlier what the same process showed when it last said so, or else the latest again
    */
   void hear(ReplicaId speaker, int lane, Mandate earlier, Mandate latest);
+
+  /** How many voters another home has last reported for a lane, or 0. */
+  int reportedVoters(LaneId lane);
+
+  /** Takes the {@link #reportedVoters} of an earlier process. */
+  void recallVoters(LaneId lane, int count);
 }

@@ -219,6 +219,14 @@ public final class Pair {
     public void hear(ReplicaId speaker, int lane, Mandate earlier, Mandate latest) {}
 
     @Override
+    public int reportedVoters(LaneId lane) {
+      return 0;
+    }
+
+    @Override
+    public void recallVoters(LaneId lane, int count) {}
+
+    @Override
     public boolean accepts(ReplicaId speaker, int lane, Mandate mandate) {
       return true;
     }

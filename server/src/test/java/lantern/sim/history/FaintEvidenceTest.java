@@ -325,7 +325,6 @@ class FaintEvidenceTest {
   }
 
   @Test
-  @KnownBug("slow-clock-hides-a-rollback")
   void thoughItHasRestartedMeanwhile() {
     begin(1, 1);
     var snapshots = snapshots();

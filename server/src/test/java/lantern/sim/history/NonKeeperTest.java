@@ -109,7 +109,6 @@ class NonKeeperTest {
   }
 
   @Test
-  @KnownBug("non-keeper-refuses-a-healthy-home")
   void evenByARegionThatRestartsMeanwhile() {
     create(Reason.OFF_THE_LIST);
     listNewcomersThatDoNotStart();
@@ -137,9 +136,27 @@ class NonKeeperTest {
     assertIsBelievedThroughACut();
   }
 
+  /** It sees just what it would if the first had run alone, and the others were cut off. */
+  @Test
+  @KnownBug("non-keeper-refuses-a-healthy-home")
+  void orIfItShrankDuringACut() {
+    create(Reason.OFF_THE_LIST);
+    Runnable mend = world.settle().isolate(home);
+    removeTheRest(true);
+
+    mend.run();
+
+    store();
+  }
+
   private void shrinkToOne(boolean stopsEachInTurn) {
     create(Reason.OFF_THE_LIST);
-    var lane = world.settle().topology.lanes().getFirst();
+    world.settle();
+    removeTheRest(stopsEachInTurn);
+  }
+
+  private void removeTheRest(boolean stopsEachInTurn) {
+    var lane = world.topology.lanes().getFirst();
 
     for (var leaving : rest) {
       world.runUntil(
