@@ -302,10 +302,11 @@ public final class LiveConfig implements Supplier<Config> {
     return answers;
   }
 
-  /** No replica calls a gateway, so one that is ahead of its replicas must go on asking. */
+  /** No replica calls a gateway, so one that may be ahead of its replicas must go on asking. */
   private boolean awaitsReplicas(List<PeerConfig> answers) {
     var change = new ConfigChange(get(), inForce.file);
-    return change.widens()
+    return !decided.isKnown()
+        || change.widens()
         || !change.removedRegions().isEmpty()
         || get().topology().homesKeptIn(region).stream()
             .anyMatch(it -> !homesAtStart.contains(it) && !lanes.isProven(it))
@@ -442,19 +443,8 @@ public final class LiveConfig implements Supplier<Config> {
     return subject.standing(home).asOfNanos().isPresent();
   }
 
-  /** A gateway gets no order. It follows once its region's replicas have carried one out. */
   private ConfigRecord forGateway(Config file, List<PeerConfig> answers, Subject subject) {
-    var change = new ConfigChange(get(), file);
-    // A replica's status names only the homes that it keeps, so it says nothing of the others.
-    var unkept =
-        change.removedRegions().stream().filter(it -> !get().topology().keeps(region, it)).toList();
-    Predicate<Config> hasFollowed =
-        it -> unkept.stream().noneMatch(it.topology()::has) && !new ConfigChange(it, file).widens();
-    boolean mayFollow =
-        change.homesLeaving(region).stream().allMatch(subject::isRemoved)
-            && (hasFollowed.test(get())
-                || answers.stream().map(PeerConfig::config).anyMatch(hasFollowed));
-    return decided.with(mayFollow ? file : change.held());
+    return new GatewayConfig(region, file, answers, subject::isRemoved).after(decided);
   }
 
   private Map<LaneId, Integer> columnsOf(Config config) {
