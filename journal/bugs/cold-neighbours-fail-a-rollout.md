@@ -8,6 +8,6 @@
 
 **Fix.** None. The guess for the 503s was that other regions have no tunnel for 3 s, since they leave both a sick replica and a stopping one, and a new tunnel takes 1.7 s over a round trip of 280 ms. A trace of the failing seed showed no such gap. With one steadily sick neighbour, six seeds failed no publish.
 
-**Test.** `SickNeighbourTest`, marked. It shows only the 429s.
+**Test.** None in CI. The scenario had two regions of three, 8 lanes, 140 ms one way, and each restarted replica under a `SlowHost` of 50 to 110 ms for 12 to 20 s. On a later commit, a search of its seeds had not failed when it was stopped after some minutes, so a mark would fail CI by chance.
 
 **Cost.** None.
