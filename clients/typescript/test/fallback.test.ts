@@ -1,6 +1,6 @@
 // The client moves to event streams where WebSockets do not work, and only there.
 
-import { deepEqual, doesNotMatch } from 'node:assert/strict';
+import { deepEqual, doesNotMatch, match } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import { served } from './fake-replica.ts';
 import { TOPIC } from './fakes.ts';
@@ -44,4 +44,37 @@ test('nor a browser that holds WebSockets back after an outage, as Firefox does'
   replica.holdsSocketsUntilMs = Date.now() + 60_000;
   await run(60_000);
   await assertJoinsUnblocked();
+});
+
+/** A page that loads while its browser holds sockets back, since an earlier page's have failed. */
+function held(t: TestContext, sockets: 'passed' | 'refused', holdMs: number) {
+  const errors: string[] = [];
+  const scene = served(t, sockets, { onError: ({ message }) => errors.push(message) });
+  scene.replica.holdsSocketsUntilMs = Date.now() + holdMs;
+  scene.replica.publish(TOPIC);
+  scene.lantern.subscribe(TOPIC, { ...scene.handlers, cursor: 'e-0' });
+  const onRoster = t.mock.fn();
+  scene.lantern.join(TOPIC, { onRoster });
+  return { ...scene, errors, hasRoster: () => onRoster.mock.callCount() };
+}
+
+test('a new page has its events in a few seconds, though its sockets are held back', async (t) => {
+  const { run, seen, errors } = held(t, 'refused', 60_000);
+  await run(8_000);
+  deepEqual(seen, [1]);
+  await run(37_000);
+  match(errors.join('\n'), /presence needs WebSockets/);
+});
+
+test('it moves to a socket once that is let through', async (t) => {
+  const { runUntil, seen, errors, hasRoster } = held(t, 'passed', 25_000);
+  await runUntil('it has a roster', hasRoster, 33_000);
+  deepEqual(seen, [1]);
+  doesNotMatch(errors.join('\n'), /blocked/);
+});
+
+test('a first socket that is only slow opens no stream', async (t) => {
+  const { replica, run, seen } = held(t, 'passed', 5_000);
+  await run(60_000);
+  deepEqual([seen, replica.streamsAsked], [[1], 0]);
 });
