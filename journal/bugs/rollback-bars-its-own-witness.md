@@ -6,7 +6,7 @@
 
 **Fix.** A log that has had no order, or whose version is lower than one that the replica has seen, bars a region only if the replica's own file does too.
 
-**Test.** `LoggedSettingsTest.aHomeThatGoesBackToBeforeAWideningHasNoCopyDeleted`.
+**Test.** `LoggedSettingsTest.aHomeThatGoesBackToBeforeAWideningHasNoCopyDeleted`. `BarredWitnessTest` shows that the copy then ends the epoch, if the recovery reaches that region. No test has a region that is cut off meanwhile.
 
 **What remains.** The home does not feed or hear that region until the widening is ordered again.
 
