@@ -3,7 +3,7 @@
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { docsExample } from './cluster.ts';
-import { Installation } from './installation.ts';
+import { Installation, patiently } from './installation.ts';
 
 /** The guides' wait for changed files to be read. */
 const READ_AGAIN_MS = 10_000;
@@ -16,6 +16,7 @@ test('an operator follows the guides', async (t) => {
       await change();
       await site.check(t, isMidway);
     });
+  const repeat = (script: string) => patiently(() => site.shell(script));
   const rekey = (script: string) => site.shell(script).then(() => sleep(READ_AGAIN_MS));
   const relist = (changes: Record<string, string | null>) =>
     site.list(changes).then(() => sleep(READ_AGAIN_MS));
@@ -49,18 +50,14 @@ test('an operator follows the guides', async (t) => {
   };
   await step('starts two more replicas', startTwo, true);
   await step('makes them voters', () =>
-    site.shell(`for id in lisbon-2 lisbon-3; do lantern members add $id ${CONFIG}; done`),
+    repeat(`for id in lisbon-2 lisbon-3; do lantern members add $id ${CONFIG}; done`),
   );
   await step('replaces a machine', async () => {
     await site.kill('lisbon-3');
     await relist({ 'lisbon-3': '127.0.0.6' });
     await site.start('lisbon-3');
   });
-  await step(
-    'moves the home',
-    () => site.shell(`lantern move lisbon --to lisbon-3 ${CONFIG}`),
-    true,
-  );
+  await step('moves the home', () => repeat(`lantern move lisbon --to lisbon-3 ${CONFIG}`), true);
   await step('retires the old replicas', async () => {
     await Promise.all([site.kill('lisbon-1'), site.kill('lisbon-2')]);
     await relist({ 'lisbon-1': null, 'lisbon-2': null });

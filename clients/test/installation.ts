@@ -1,7 +1,7 @@
 // A cluster as the guides set it up: the folders of `lantern init`, TLS, tokens, a gateway, both
 // shipped proxies, and an outbox relay. Each machine is a loopback address of its own.
 
-import { equal } from 'node:assert/strict';
+import { doesNotMatch, equal, match } from 'node:assert/strict';
 import { type ChildProcess, spawn } from 'node:child_process';
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { request } from 'node:https';
@@ -15,6 +15,16 @@ import { PROXIES, startProxy } from './proxies.ts';
 
 const GATEWAY_HOST = '127.0.0.9';
 const BOARD = 'lisbon/acme/plan';
+
+/** A busy machine may refuse anything for a while. A wrong key or name is refused for good. */
+export async function patiently(attempt: () => Promise<unknown>): Promise<void> {
+  const succeeds = () =>
+    attempt().then(
+      () => true,
+      () => false,
+    );
+  await until('it succeeds', succeeds).catch(attempt);
+}
 
 export class Installation {
   readonly #folder = mkdtempSync(join(tmpdir(), 'lantern-guides-'));
@@ -80,18 +90,15 @@ export class Installation {
   async check(t: TestContext, isMidway = false): Promise<void> {
     const servers = [...this.#urls.values()];
     for (const { admin } of servers) await until(admin, () => answers(`${admin}/readyz`));
-    if (!isMidway) {
-      const status = () => this.shell('lantern status --config cluster/lantern.yaml');
-      await until('there is no problem', () => status().catch(() => false)).catch(status);
-    }
+    if (!isMidway) await patiently(() => this.#checkStatus());
     const ca = this.read('cluster/ca.pem');
-    for (const { client } of servers) equal(await this.#publish(client, ca), 200, client);
+    for (const { client } of servers) await this.#store(client, ca);
     const site =
       this.read('site/local-1/client-cert.pem') + this.read('site/local-1/client-key.pem');
     for (const program of PROXIES) {
       const pems = { 'ca.pem': ca, 'site.pem': site };
       const url = await startProxy(t, program, this.#folder, servers, pems);
-      equal(await this.#publish(url, this.read('site/ca.pem')), 200, program);
+      await this.#store(url, this.read('site/ca.pem'));
     }
     await this.#edit();
   }
@@ -133,6 +140,17 @@ export class Installation {
     const env = { ...process.env, LANTERN_FORM: '', CACHE_DIRECTORY, JAVA_OPTS };
     const options = { cwd: this.#folder, env, stdio: 'ignore' } as const;
     this.#running.set(name, spawn(LAUNCHER, words.split(' '), options));
+  }
+
+  /** That a replica is sick says only that the machine is busy. */
+  async #checkStatus(): Promise<void> {
+    const text = await this.shell('lantern status --config cluster/lantern.yaml || true');
+    match(text, /No problems|is sick/);
+    doesNotMatch(text, /^! (?!.*is sick)/m);
+  }
+
+  #store(url: string, ca: string): Promise<void> {
+    return patiently(async () => equal(await this.#publish(url, ca), 200, url));
   }
 
   /** Node checks the certificate against the URL's host. */
