@@ -351,7 +351,7 @@ public final class Session extends Bag.Member {
   }
 
   void deliver(TopicFeed feed, Frame frame, byte[] data) {
-    delivery.usage.addDelivered(feed);
+    if (!(frame instanceof Frame.NoValue)) delivery.usage.addDelivered(feed);
     delivery.counts.addDelivery(data.length);
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
