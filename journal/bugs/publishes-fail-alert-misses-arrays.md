@@ -12,6 +12,8 @@
 
 **Test.** `RefusedArraysTest` and `alerts-test.yaml`. The first used to ask the old metric for a share of events, which it cannot know without parsing what it refuses.
 
+The other rules were tried once, with a real Prometheus over two regions, two gateways and a relay. A capped link, a bad key, a killed gateway, a stopped database, a paused replica and a lost majority each made their rules pending: eleven rules in all. None was pending before the faults.
+
 **Set aside.** Guessing the events of a refused request from its bytes. The manual says that it counts once.
 
 **Cost.** One more counter for each request. A publisher's first request, by which it learns the clock, now shows as a `bad_request`.
