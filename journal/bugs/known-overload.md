@@ -32,3 +32,15 @@ In that second run the home stored almost nothing for the flood's first 8 s, and
 **Left.** A home that stalls for seconds in a flood still refuses at the deadline what had gone in before. From another region, a refusal can take a little over a second: 2 of the first 26 `spike` seeds had one of up to 1.1 s.
 
 **Test.** `SuddenFloodTest`. Its slowest refusal took 2.9 s before.
+
+## New seeds before 0.7.0
+
+Of 50 `spike` seeds from 78100001, three fail. So do three of 50 `overload` seeds from 78200001. All six fail alike without the fixes for [long probes](window-holds-itself-down.md), [cold windows](cold-window-grows-slowly.md) and [small projects](flood-refuses-small-projects.md). Each was read in a trace of its doors' rounds. No cause was confirmed by a fix.
+
+| Seed | Failure | What the trace shows |
+|---|---|---|
+| 78100015 | Well only after 24 s | The disks slow down, but the home's door for other regions stays calm and never empties. So its base stays at 11 ms while answers take 800. Its first refusal, 14 s after the spike, begins a probe at 128 KiB |
+| 78100037 | Well only after 7.3 s | That door lowers its base from 216 to 139 ms. It then probes again and again, below the usual load, until it raises the base to 201. Its refusals keep the far door overloaded |
+| 78100034 | A refusal took 1,110 ms | Both doors refuse as the spike begins, and a round trip of 386 ms adds to their waits |
+| 78200011, 78200026 | p99 of 1,074 and 1,134 ms | A door's rate falls to 0.3 or 0.4 MB/s, at which its floor of 256 KiB alone is most of a second |
+| 78200008 | Refusals 2 s after the last retry | A door stays overloaded while nearly empty. One refused array of 66 kB is over an eighth of a round's bytes, which renews the overload |

@@ -3,6 +3,7 @@ package lantern.base.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import lantern.base.admission.Rounds.Round;
+import lantern.base.meter.Streak;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,14 @@ final class AdmissionWindow {
 
   private boolean hasBeenAnswered;
 
+  /** If not, the overload began before any answer, and its first probe must find the rate too. */
+  private boolean hadRate;
+
+  /** What this overload was offered before the present probe. */
+  private double offeredRate;
+
+  private final Streak fallen = new Streak();
+
   /** The last round of an overload was offered over twice the best rate. */
   private boolean isFlood;
 
@@ -122,6 +131,11 @@ final class AdmissionWindow {
         && (!givesWay || insideBytes < plainBytes() - bytesStoredIn(SLACK_NANOS));
   }
 
+  /** Those who could not fill the home need not wait for a probe, or for a flood's bytes. */
+  boolean hasRoomForTheLight(long lightBytes) {
+    return lightBytes < plainBytes();
+  }
+
   /** An overloaded home's line holds the least slack of work, and what a probe is keeping out. */
   long lineBytes(long nowNanos) {
     return bytesStoredIn(SLACK_NANOS) + plainBytes() - bytes(nowNanos);
@@ -154,6 +168,8 @@ final class AdmissionWindow {
       raises = 0;
       isFlood = false;
       bestRate = rate = Math.max(rate, rounds.storedRateSoFar(shortfall.movedAtNanos()));
+      hadRate = rate > 0;
+      offeredRate = 0;
       probe = new BaseProbe(isAbroad, raises, nowNanos);
     }
     overloadedUntilNanos = nowNanos + OVERLOAD_NANOS;
@@ -209,6 +225,7 @@ final class AdmissionWindow {
     if (measuredNanos.getAsLong() > baseNanos) raises++;
     baseNanos = measuredNanos.getAsLong();
     confirmedAtNanos = nowNanos;
+    hadRate = true;
     probe = null;
   }
 
@@ -231,11 +248,22 @@ final class AdmissionWindow {
     }
     // A probe stores less on purpose. Otherwise, with no queue, a higher rate is believed at once.
     if (probe == null) rate = isNear ? Math.max(smoothRate, round.storedRate()) : smoothRate;
+    else if (!hadRate) rate = Math.max(rate, round.storedRate());
+    noteOffered(round.offeredRate(), nowNanos);
     if (round.offeredRate() < FALLEN_LOAD * bestRate) overloadedUntilNanos = nowNanos;
     isFlood = round.offeredRate() > 2 * bestRate;
     if (isNear) confirmedAtNanos = nowNanos;
     if (probe == null && nowNanos - confirmedAtNanos > BaseProbe.intervalNanos(round.meanNanos()))
       probe = new BaseProbe(isAbroad, raises, nowNanos);
+  }
+
+  /** Long holds are for a flood. One that outlasted it would refuse a load that fits. */
+  private void noteOffered(double latestRate, long nowNanos) {
+    if (probe == null) offeredRate = (offeredRate + latestRate) / 2;
+    fallen.note(latestRate < FALLEN_LOAD * offeredRate, nowNanos);
+    if (probe == null || !fallen.hasLasted(OVERLOAD_NANOS, nowNanos)) return;
+    raises = 0;
+    probe.forgetRaises();
   }
 
   private long bytes(long nowNanos) {

@@ -30,7 +30,7 @@ final class BaseProbe {
   private static final int HOLD_GROWTH = 3;
 
   private final long beganAtNanos;
-  private final double intervals;
+  private double intervals;
   private double part;
   private long lastNanos;
   private long smoothNanos;
@@ -64,6 +64,11 @@ final class BaseProbe {
   /** The window is what the home stores in this part of its base. */
   double part() {
     return part;
+  }
+
+  /** It then holds no longer than an overload's first probe does. */
+  void forgetRaises() {
+    intervals = 1;
   }
 
   /** Returns the new base, once the probe is over. */

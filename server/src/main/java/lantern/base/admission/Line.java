@@ -167,9 +167,10 @@ final class Line {
   }
 
   private boolean hasRoomFor(Party party, long nowNanos) {
-    if (demand.isLight(demand.of(party)))
-      return insideLightBytes < LIGHT_RESERVE_BYTES || window.hasRoom(nowNanos);
-    return hasRoomForAnyone(nowNanos);
+    if (!demand.isLight(demand.of(party))) return hasRoomForAnyone(nowNanos);
+    return insideLightBytes < LIGHT_RESERVE_BYTES
+        || (demand.hasLight() && window.hasRoomForTheLight(insideLightBytes))
+        || window.hasRoom(nowNanos);
   }
 
   private boolean hasRoomForAnyone(long nowNanos) {

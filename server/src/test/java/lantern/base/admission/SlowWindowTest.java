@@ -11,7 +11,6 @@ final class SlowWindowTest {
   private static final int CAPACITY = 2000;
 
   @Test
-  @KnownBug("cold-window-grows-slowly")
   void aSlowHomeStoresWhatItCanFiveSecondsIntoItsFirstFlood() {
     var home = new ModelHome(900, 0, 8, 1, CAPACITY);
     home.run(3 * CAPACITY, 5);
@@ -27,7 +26,6 @@ final class SlowWindowTest {
   }
 
   @Test
-  @KnownBug("window-holds-itself-down")
   void refusalsEndWithinSixSecondsOfAFloodInWhichTheDisksSlowedDown() {
     var home = new ModelHome(2, 0, 8, 3, CAPACITY);
     home.run(3 * CAPACITY, 5);
@@ -70,7 +68,6 @@ final class SlowWindowTest {
   }
 
   @Test
-  @KnownBug("flood-refuses-small-projects")
   void onlyTheFloodIsRefusedThoughCommitsAreSlow() {
     new SmallProjectsTest().onlyTheFloodIsRefusedOnceItHasLastedTwoSeconds(150, 300);
   }
