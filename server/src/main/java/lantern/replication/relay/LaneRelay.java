@@ -394,7 +394,15 @@ final class LaneRelay implements Children.Host {
     candidacy.review(
         intake.puller() != null, hasSource, hasDuty(), succession.turn(), peers, nowNanos);
     if (hasDuty() && !localLane.isHome()) pulledThrough = localLane.position();
-    succession.review(peers, intake.isPulling(), nowNanos);
+    succession.review(peers, intake.isPulling(), isOutranked(nowNanos), nowNanos);
+  }
+
+  /** No other region feeds a lane of this one, so those go by what the other lanes have heard. */
+  private boolean isOutranked(long nowNanos) {
+    if (localLane.isHome()) return context.neighbourhood().wasJustOutranked(nowNanos);
+    boolean isOutranked = bulletins.isOutranked(context.self(), nowNanos);
+    if (isOutranked) context.neighbourhood().noteOutranked(nowNanos);
+    return isOutranked;
   }
 
   /** Whether it is another home's lane, of which this replica keeps a copy. */

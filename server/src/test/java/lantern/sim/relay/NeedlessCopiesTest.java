@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 /** No link fails and nothing is lost, so each event must enter a region once. */
 class NeedlessCopiesTest {
   @Test
-  @KnownBug("newcomer-pulls-beside-neighbours")
   void thoughANewReplicasNeighboursLackItsFileForLong() {
     try (var world = new World(Settings.of(1, 4).withLanes(2), 1)) {
       NewcomerPullTest.start(world);

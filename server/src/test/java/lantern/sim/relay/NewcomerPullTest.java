@@ -40,6 +40,17 @@ class NewcomerPullTest {
     world.runUntil("it pulls", () -> newcomer.process.report().relay().feeds().size() == 2);
   }
 
+  @Test
+  void orMayDieMuchLater() {
+    start(world);
+    world.runFor(ofSeconds(30));
+    neighbours.forEach(Machine::kill);
+
+    world.runFor(ofSeconds(5));
+
+    assertEquals(2, newcomer.process.report().relay().feeds().size());
+  }
+
   /** The last of five machines is the newcomer. */
   static void start(World world) {
     var files = new ConfigFiles(world);

@@ -43,6 +43,7 @@ public final class Duty {
   private final Streak warm = new Streak();
   private final Streak bypassed = new Streak();
   private boolean mayPullerBeUnheard;
+  private boolean isHoldingBack;
   private boolean mayBecomeNext;
   private Role role = Role.FOLLOWER;
   private Peer.@Nullable Rank rank;
@@ -66,6 +67,11 @@ public final class Duty {
    */
   void setMayBecomeNext(boolean may) {
     mayBecomeNext = may;
+  }
+
+  /** It would take the lane, but for {@link #setPullerMayBeUnheard}. */
+  public boolean isHoldingBack() {
+    return isHoldingBack;
   }
 
   public Role role() {
@@ -114,6 +120,8 @@ public final class Duty {
           case PULLER -> isRelieved(own, peers, nowNanos) ? Role.RESIGNING : Role.PULLER;
           case RESIGNING -> isPulling ? Role.RESIGNING : Role.FOLLOWER;
         };
+    isHoldingBack =
+        role == Role.STANDBY && mayPullerBeUnheard && isBest && puller == null && !unheardPuller;
   }
 
   /** One that is ready takes the lane as soon as it is free, before it can hear of a better. */

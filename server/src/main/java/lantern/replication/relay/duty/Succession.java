@@ -75,12 +75,13 @@ public final class Succession {
 
   /**
    * @param isPulling another region still owes this replica something of the lane
+   * @param isOutranked other regions feed another side of this region
    */
-  public void review(Peers peers, boolean isPulling, long nowNanos) {
+  public void review(Peers peers, boolean isPulling, boolean isOutranked, long nowNanos) {
     if (changes.take()) turn = findTurn();
     boolean hearsMajority = context.neighbourhood().side().isMajority();
     var rank = new Peer.Rank(hearsMajority, candidacy.fitness(), turn, context.self());
-    duty.setPullerMayBeUnheard(context.neighbourhood().mayBeUnlisted(peers, nowNanos));
+    duty.setPullerMayBeUnheard(context.neighbourhood().mayBeUnlisted(peers, isOutranked, nowNanos));
     var health = context.neighbourhood().health();
     duty.setMayBecomeNext(
         !peers.any(

@@ -209,6 +209,9 @@ public final class Intake {
   /** A puller publishes its side of the region, and so learns whether another side outranks it. */
   private void noteSides(Peers peers, long nowNanos) {
     if (duty.role() != Role.PULLER) {
+      // So does a newcomer, before it takes its silent neighbours for dead.
+      if (duty.isHoldingBack() && context.neighbourhood().shouldAskForRivals(nowNanos))
+        bulletins.add(ownBulletin(peers, nowNanos));
       reunitedAtNanos = nowNanos;
       return;
     }

@@ -35,6 +35,9 @@ public final class Neighbourhood {
   /** A replica takes up a changed config file within 10 s. */
   private static final long WAIT_TO_BE_LISTED_NANOS = MILLISECONDS.toNanos(15_000);
 
+  /** For a report to reach another region, and its advert to come back. */
+  private static final long HEAR_OF_RIVALS_NANOS = MILLISECONDS.toNanos(2000);
+
   private final ReplicaId self;
   private final long startedAtNanos;
   private List<ReplicaId> ids = List.of();
@@ -61,6 +64,7 @@ public final class Neighbourhood {
   /** Until then, those who seem to be heard may have hung up during a pause. */
   private long caughtUpAtNanos = Long.MIN_VALUE;
 
+  private long outrankedUntilNanos = Long.MIN_VALUE;
   private long tickedVersion;
 
   public Neighbourhood(
@@ -131,12 +135,28 @@ public final class Neighbourhood {
   /**
    * Whether a lane's puller may be refusing this replica, since its config file lacks it as yet. A
    * keeper that votes is listed by all, and would name that puller.
+   *
+   * @param isOutranked other regions say that a better side of this region pulls the lane
    */
-  public boolean mayBeUnlisted(Peers keepers, long nowNanos) {
-    return nowNanos - startedAtNanos < WAIT_TO_BE_LISTED_NANOS
+  public boolean mayBeUnlisted(Peers keepers, boolean isOutranked, long nowNanos) {
+    return (isOutranked || nowNanos - startedAtNanos < WAIT_TO_BE_LISTED_NANOS)
         && heard.size() < ids.size()
         && !home.isVoter(self)
         && !keepers.any(it -> home.isVoter(it.id()));
+  }
+
+  public void noteOutranked(long nowNanos) {
+    outrankedUntilNanos = nowNanos + RelayTiming.POLL_NANOS;
+  }
+
+  /** On any lane of another home. */
+  public boolean wasJustOutranked(long nowNanos) {
+    return nowNanos < outrankedUntilNanos;
+  }
+
+  /** Its wait to be listed is over, or soon will be. */
+  public boolean shouldAskForRivals(long nowNanos) {
+    return nowNanos - startedAtNanos >= WAIT_TO_BE_LISTED_NANOS - HEAR_OF_RIVALS_NANOS;
   }
 
   public boolean areMostDisksShort() {
