@@ -1,0 +1,11 @@
+# Neighbours that get a lane at the same moment may both take it (open)
+
+**Found by** `scripts/simulate 18 1 residency`, at `2f829f6e`. Later changes shifted that seed's timing, and it passes again.
+
+**How it showed.** A home's residency widened, and two replicas of the admitted region took that up 18 ms apart. The simulator then counted two pullers of one lane.
+
+**Likely cause.** A replica waits for its neighbours after its own start, but not after a lane's. Neither status listed the lane yet, so each took itself for the only keeper.
+
+**Tried, and not kept.** A replica left a lane that was added while it ran free for 250 ms. That seed then passed. But a scenario in which three replicas get a lane together passed with and without the wait. And on a later build, `residency` seeds 18 and 27 broke "no list widens before an order" with the wait, and passed without it. That was not traced.
+
+**Test.** None shows it yet.
