@@ -117,7 +117,12 @@ public final class ConfigFiles {
 
   /** As on an empty folder. */
   public void startWithNoRecord(Host host, Config file) {
-    start(host, file, ConfigRecord.inherited(file, host.region, answersAtStart(host, file)));
+    var inherited = ConfigRecord.inherited(file, host.region, answersAtStart(host, file));
+    start(
+        host,
+        file,
+        inherited,
+        inherited.isKnown() ? ConfigRecord.lost(file, host.region, Set.of()) : inherited);
   }
 
   /** What a replica's folder records. */
@@ -127,9 +132,16 @@ public final class ConfigFiles {
 
   /** As on a folder with that record. */
   public void start(Host host, Config file, ConfigRecord former) {
+    start(host, file, former, former);
+  }
+
+  /**
+   * @param own what the judge of orders starts from. A neighbour's record was never in force here.
+   */
+  private void start(Host host, Config file, ConfigRecord former, ConfigRecord own) {
     var self = Optional.of(host.id).filter(_ -> host instanceof Machine);
     var live = new LiveConfig(former, file, host.region, self, answersAtStart(host, file));
-    orders.started(host, former, live.inForce());
+    orders.started(host, own, live.inForce());
     lives.put(host, live);
     give(host, () -> file);
     if (host instanceof Machine machine) {

@@ -42,6 +42,7 @@ final class OrdersJudge {
   }
 
   void started(Host host, ConfigRecord from, LiveConfig.InForce to) {
+    inForce.remove(host);
     if (spentInRecord.get(from) instanceof Integer then) spent.put(host, then);
     // With no record, it has yet to carry out its last order again.
     else if (!from.isKnown()) spent.computeIfPresent(host, (_, count) -> Math.max(0, count - 1));
@@ -54,8 +55,11 @@ final class OrdersJudge {
     var next = to.record();
     if (from.basis() != Basis.LOST) {
       requireNoDeletion(host, from.config(), to.config(), open);
+      // An assumed record may go back to the lists that its host last knew.
+      var grounds = new ArrayList<>(open);
+      if (!from.isKnown() && lastKnown.get(host) instanceof Config known) grounds.add(known);
       if (from.isKnown() == next.isKnown())
-        requireNoWidening(host, from.config(), to.config(), open);
+        requireNoWidening(host, from.config(), to.config(), grounds);
     }
     if (from.isKnown()) requireItsFileAgrees(host, from.config(), to);
     if (next.isKnown()
@@ -65,6 +69,8 @@ final class OrdersJudge {
       requireNoDeletion(host, known, to.config(), open);
       requireNoWidening(host, known, to.config(), open);
     }
+    // To assume an ordered file is not to have carried the order out.
+    if (!next.isKnown()) return;
     inForce.put(host, to.config());
     spend(host, to.config());
   }
