@@ -25,6 +25,9 @@ public record ConfigRecord(
   /** The {@code retention} and {@code max_hold} of a replica that cannot tell what they are. */
   static final Duration UNKNOWN_TIME = Duration.ofDays(4000);
 
+  /** The version of a record that was taken from others which had obeyed a log. */
+  static final long BORROWED = 1;
+
   private static final Duration LONGEST_KEY_LIFE = Duration.ofMinutes(5);
 
   /** How far a record can be trusted. */
@@ -113,7 +116,8 @@ public record ConfigRecord(
                   theirs.allows(region, home)
                       || (region.equals(own) && config.topology().keeps(own, home)));
     }
-    return new ConfigRecord(next, Basis.KNOWN, 0, oldest.narrowings);
+    boolean followsALog = guides.stream().anyMatch(it -> it.version > 0);
+    return new ConfigRecord(next, Basis.KNOWN, followsALog ? BORROWED : 0, oldest.narrowings);
   }
 
   /** Release 0.6.0 counts its orders to narrow, so that a replica can tell that it missed one. */

@@ -173,7 +173,9 @@ final class KnownSettings {
 
   /** What is in force and has yet to reach the log gives way to it only on an order. */
   private static boolean yieldsTo(HomeSettings ours, ConfigRecord record) {
-    return !record.isKnown() || record.version() <= ours.orderedOver();
+    return !record.isKnown()
+        || record.version() == ConfigRecord.BORROWED
+        || record.version() <= ours.orderedOver();
   }
 
   /** It stops short of an order that waits for the file, which may be late or restored. */
@@ -191,7 +193,10 @@ final class KnownSettings {
         .orElse(waits && ours.orderedOver() > 0 ? ours.orderedOver() : ours.version());
   }
 
+  /** The first settings lack a region only once it has left every voter's record, by an order. */
   private static boolean isRemovalDue(Region region, HomeSettings ours, ConfigRecord record) {
+    boolean predatesTheLog = record.isKnown() && record.version() == 0 && ours.exist();
+    if (predatesTheLog && !ours.regions().containsKey(region)) return true;
     return ours.removals().getOrDefault(region, -1L) >= record.version();
   }
 

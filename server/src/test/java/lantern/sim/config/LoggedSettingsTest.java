@@ -321,6 +321,37 @@ class LoggedSettingsTest {
     assertEquals(Set.copyOf(without.topology().regions()), files.logged(home).regions().keySet());
   }
 
+  @Test
+  void aBackupFromBeforeSuchARemovalCarriesItOutToo() {
+    startBelowTheLevel();
+    var without = files.listing(world.machines.subList(0, 4), ofMinutes(10));
+    var old = voters.getLast();
+    var disk = old.snapshot();
+    var record = files.record(old);
+    abroad.kill();
+    give(without);
+    files.applyUntilDone(without);
+    finishTheUpgrade();
+    files.start(old.restore(disk), first, record);
+    world.runFor(ofSeconds(15));
+    give(without);
+    assertTrue(files.isApplied(without));
+  }
+
+  @Test
+  void aBorrowedRecordRemovesNoRegionThatTheLogHasYetToList() {
+    var old = world.machines.subList(0, 4);
+    var without = files.listing(old, ofMinutes(10));
+    old.forEach(it -> files.start(it, without));
+    world.runFor(ofSeconds(15));
+    var early = voters.getLast();
+    List.of(early, old.getLast()).forEach(it -> files.give(it, () -> first));
+    world.runFor(ofSeconds(8));
+    files.start(early.kill(), without, ConfigRecord.lost(without, home, Set.of()));
+    world.runFor(ofSeconds(15));
+    assertTrue(files.inForce(early).config().topology().has(abroad.region));
+  }
+
   /** The result restores them all, and starts them on that file. */
   private Runnable backUp(List<Machine> machines, Config file) {
     var disks = machines.stream().map(Machine::snapshot).toList();
