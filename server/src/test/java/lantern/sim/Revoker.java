@@ -133,6 +133,10 @@ public final class Revoker {
     };
   }
 
+  public boolean knowsLag(Host host, Region home) {
+    return host.running().standing(home).asOfNanos().isPresent();
+  }
+
   /** What a request with that token may do in the host's own home. */
   public Ruling ruleOn(Host host, TokenId id, Use use) {
     var rulings = new ArrayList<Ruling>();

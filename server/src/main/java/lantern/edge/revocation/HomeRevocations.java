@@ -113,7 +113,10 @@ final class HomeRevocations {
   boolean takeLossOfBound() {
     boolean had = hadBoundedLag;
     hadBoundedLag = hasBoundedLag();
-    return had && !hadBoundedLag;
+    boolean isLost = had && !hadBoundedLag;
+    // Nothing would end a subscription that opened between now and the next tick.
+    if (isLost) isReadable = false;
+    return isLost;
   }
 
   /** When it last had proof that it lacked no revocation, or else when it started. */

@@ -315,6 +315,16 @@ class RevokingTest {
   }
 
   @Test
+  @KnownBug("restart-without-majority-refuses-users")
+  void aReplicaThatRestartsWhileItsHomeHasNoMajorityServesThatHome() {
+    var last = world.runFor(ofSeconds(15)).in(0).getLast();
+    world.in(0).forEach(Machine::kill);
+    var good = revoker.hold(ANA, List.of(last.start()));
+    world.runFor(ofSeconds(40));
+    assertTrue(good.homesUsed.contains(last.region), "it is ready: " + last.process.isReady());
+  }
+
+  @Test
   void oneUsersRevocationHoldsBackNoOtherUser() {
     var gateway = missOneNotice();
     var other = revoker.hold(token("cy", null, 100), List.of(gateway));
@@ -343,6 +353,28 @@ class RevokingTest {
   @Test
   void aProcessThatGetsOnlySomeLanesFetchesTheNoticeThatItLacks() {
     assertTrue(loseTheLagWhileANoticeIsMissing().isOut());
+  }
+
+  @Test
+  void nobodyIsLetInAtTheMomentWhenTheLagBecomesUnknown() {
+    var gateway = world.gateways.getLast();
+    var home = world.in(0).getFirst().region;
+    var far = world.in(1);
+    var backups = far.stream().map(Machine::snapshot).toList();
+    revoker.hold(ANA, List.of(gateway));
+    revoker.requireSettled();
+    world.cut(far, world.in(0));
+    world.judge.excuseLoss(gateway.region);
+    for (int i = 0; i < far.size(); i++) far.get(i).restore(backups.get(i)).start();
+    world.runFor(ofSeconds(30));
+    assertTrue(revoker.hold(ANA, List.of(gateway)).homesUsed.contains(home));
+
+    // A new topic takes the gateway back to where the restored replicas stand.
+    var topics = gateway.running().topics();
+    var fresh = Topic.hidden(home.name(), "fresh").orElseThrow();
+    topics.fetch(fresh, () -> world.time.after(0, () -> topics.tap(_ -> {}).watch(fresh)));
+    assertTrue(world.time.run(ofSeconds(5).toNanos(), () -> !revoker.knowsLag(gateway, home)));
+    assertFalse(revoker.hold(ANA, List.of(gateway)).homesUsed.contains(home));
   }
 
   private TokenHolder loseTheLagWhileANoticeIsMissing() {
