@@ -1,11 +1,13 @@
 # Restoring a home voided tokens that were issued after the upgrade
 
+This is open.
+
 **Found by** a model that was testing the operator's guides on real processes. 0.6.0 had stored one revocation. Long after the upgrade, that home was restored, and a backend's token got 401 wherever no older home was kept. No revocation had been lost.
 
 **Cause.** A register with notices of 0.6.0 covers the tokens from the upgrade on. Only its whole mark held that date, and a new epoch has no such mark. So the restore counted as the upgrade. Since [those registers decide alone](upgrade-claims-what-it-cannot-copy.md), no other home's date helped.
 
-**Fix.** Every home records the date of the first copying under a name that outlasts its epochs, and pages carry it. The earliest counts.
+**Tried and undone.** Every home recorded the date of the first copying under a name that outlasts its epochs, and such a register covered tokens from then on. A model that tested this showed that an only home, restored from marked backups, then revived a token that had been revoked since. The later date had also stood for the restore's own loss.
 
-**Test.** `UpgradedRevocationsTest.restoringTheHomeThatHasThemVoidsNoLaterToken`, with a mutant.
+**Not tried.** The coverage could be the later of two times: that recorded date, and the earliest mark or epoch among all the registers.
 
-**Cost.** One more hidden topic in each home, and one more number in a page.
+**Test.** `UpgradedRevocationsTest.restoringTheHomeThatHasThemVoidsNoLaterToken` is marked.

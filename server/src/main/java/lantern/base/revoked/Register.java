@@ -50,13 +50,6 @@ public final class Register {
     return Topic.hiddenIn(lane(), "register/whole/" + epoch + "/", topology);
   }
 
-  /**
-   * Its head is a {@link TokenCoverage}: no notice without a row, in any home, names those tokens.
-   */
-  public Topic upgradeMark() {
-    return Topic.hiddenIn(lane(), "register/upgraded/", topology);
-  }
-
   public Extent extent(ToLongFunction<Topic> heads) {
     return new Extent(heads.applyAsLong(record("first")), heads.applyAsLong(record("rows")));
   }
@@ -91,8 +84,7 @@ public final class Register {
         words.add(heads.applyAsLong(word(number, i)));
     }
     long mark = heads.applyAsLong(wholeMark(epoch));
-    long upgraded = heads.applyAsLong(upgradeMark());
-    return new RegisterPage(epoch, last, through, last - extent.rows, mark, upgraded, words);
+    return new RegisterPage(epoch, last, through, last - extent.rows, mark, words);
   }
 
   private Topic word(long number, int index) {

@@ -19,16 +19,9 @@ import lantern.base.topic.Epoch;
  * @param through the page has every row up to this number that was asked for
  * @param unlisted how many of the home's notices have no row
  * @param mark the head of {@link Register#wholeMark}
- * @param upgraded the head of {@link Register#upgradeMark}
  */
 public record RegisterPage(
-    Epoch epoch,
-    long last,
-    long through,
-    long unlisted,
-    long mark,
-    long upgraded,
-    List<Long> words) {
+    Epoch epoch, long last, long through, long unlisted, long mark, List<Long> words) {
   /** With the two highest heads, a page can be stored in one request. */
   public static final int MAX_ROWS = 512;
 
@@ -55,15 +48,14 @@ public record RegisterPage(
   }
 
   public static Optional<RegisterPage> in(Outcome outcome) {
-    if (!(outcome instanceof Outcome.Heads(Epoch epoch, List<Long> it)) || it.size() < 5)
+    if (!(outcome instanceof Outcome.Heads(Epoch epoch, List<Long> it)) || it.size() < 4)
       return Optional.empty();
-    var words = it.subList(5, it.size());
-    return Optional.of(
-        new RegisterPage(epoch, it.get(0), it.get(1), it.get(2), it.get(3), it.get(4), words));
+    var words = it.subList(4, it.size());
+    return Optional.of(new RegisterPage(epoch, it.get(0), it.get(1), it.get(2), it.get(3), words));
   }
 
   public Outcome asOutcome() {
-    var heads = new ArrayList<>(List.of(last, through, unlisted, mark, upgraded));
+    var heads = new ArrayList<>(List.of(last, through, unlisted, mark));
     heads.addAll(words);
     return new Outcome.Heads(epoch, heads);
   }

@@ -58,10 +58,6 @@ public final class RevocationCopier {
       this.history = history;
       this.marksAtNanos = nowNanos;
     }
-
-    List<RegisterPage> ends() {
-      return copies.values().stream().flatMap(copy -> copy.end().stream()).toList();
-    }
   }
 
   private final Region home;
@@ -146,7 +142,7 @@ public final class RevocationCopier {
 
   /** Empty until it has copied every register, or a whole one and all that answer. */
   private Optional<TokenCoverage> coverageOf(Round current) {
-    var ends = current.ends();
+    var ends = current.copies.values().stream().flatMap(copy -> copy.end().stream()).toList();
     boolean hasAWholeOne = ends.stream().anyMatch(page -> page.mark() > 0);
     for (var copy : current.copies.entrySet()) {
       boolean isAbsent =
@@ -156,27 +152,22 @@ public final class RevocationCopier {
     // Another register's earlier start makes up for no notice that could not be copied.
     var partial = ends.stream().filter(page -> page.unlisted() > 0).toList();
     return (partial.isEmpty() ? ends : partial)
-        .stream().map(end -> coverageOf(end, current)).reduce(TokenCoverage::plus);
+        .stream().map(this::coverageOf).reduce(TokenCoverage::plus);
   }
 
-  private TokenCoverage coverageOf(RegisterPage end, Round current) {
+  private TokenCoverage coverageOf(RegisterPage end) {
+    // A notice with no row is from before the upgrade, so it voids no token that is issued later.
+    long afterUnlisted = Math.ceilDiv(wallMillis.getAsLong(), 1000) + TokenId.MAX_AHEAD_SECONDS;
     return TokenCoverage.inHead(end.mark())
-        .orElseGet(
-            () -> end.unlisted() > 0 ? sinceUpgrade(current) : TokenCoverage.of(end.epoch()));
-  }
-
-  /** A notice with no row is from before the upgrade, so it voids no token that is issued later. */
-  private TokenCoverage sinceUpgrade(Round current) {
-    long latest = Math.ceilDiv(wallMillis.getAsLong(), 1000) + TokenId.MAX_AHEAD_SECONDS;
-    return current.ends().stream()
-        .flatMap(end -> TokenCoverage.inHead(end.upgraded()).stream())
-        .reduce(new TokenCoverage(latest, true), TokenCoverage::plus);
+        .orElse(
+            end.unlisted() > 0
+                ? new TokenCoverage(afterUnlisted, true)
+                : TokenCoverage.of(end.epoch()));
   }
 
   private void mark(Round current, TokenCoverage coverage) {
     long head = coverage.asHead();
     var marks = new LinkedHashMap<Topic, Long>();
-    marks.put(register.upgradeMark(), sinceUpgrade(current).asHead());
     marks.put(register.wholeMark(current.history.epochs().get(register.lane().number())), head);
     for (var lane : homeLanes) marks.put(current.history.wholeMark(lane.id(), topology), head);
     current.isMarking = true;
