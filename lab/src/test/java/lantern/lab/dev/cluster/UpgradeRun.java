@@ -144,17 +144,18 @@ class UpgradeRun {
   }
 
   private void finish() throws Exception {
-    assertEquals(1, inspector.upgrade().level());
+    assertEquals(2, inspector.upgrade().level());
     for (var process : cluster.processes())
-      assertEquals(503, claimThrough(process), process + " before");
+      assertEquals(200, claimThrough(process), process + " before");
     var result = inspector.run(LISBON, "upgrade", "finish");
     assertEquals(0, result.exitCode(), result.output());
     inspector.awaitNoProblem();
+    assertEquals(3, inspector.upgrade().level());
     for (var process : cluster.processes())
       assertEquals(200, claimThrough(process), process + " after");
   }
 
-  /** A publish that names a writer needs level 2. Gives its status. */
+  /** A publish that names a writer needs level 2, which must last throughout. Gives its status. */
   private int claimThrough(ReplicaProcess process) throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(process.clientUrl().resolve("/v1/publish"))
