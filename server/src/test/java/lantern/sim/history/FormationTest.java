@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,10 +17,12 @@ import java.util.function.BiConsumer;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
+import lantern.base.peer.Service;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
+import lantern.replication.consensus.Consensus;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.World;
@@ -190,6 +193,8 @@ class FormationTest {
     first.wipe().listing(List.of(first)).start();
     var heal = world.runFor(ofSeconds(5)).cut(List.of(far), rest);
 
+    var consensus = (Consensus) first.process.replica.endpoint(Service.CONTROL);
+    assertFalse(consensus.areMostVoters(first.id::equals));
     StrayTest.assertHoldOutlastsRetention(world, board, heal, viewer);
   }
 

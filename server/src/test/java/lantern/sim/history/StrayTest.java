@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
@@ -603,6 +604,15 @@ class StrayTest {
 
   @Test
   void oneSoundDiskIsNotOutvotedByAStrayAndAnEmptyOne() {
+    assertTheSoundDiskPrevails(Machine::kill);
+  }
+
+  @Test
+  void norIfItIsStillRunning() {
+    assertTheSoundDiskPrevails(_ -> {});
+  }
+
+  private void assertTheSoundDiskPrevails(Consumer<Machine> toTheSoundOne) {
     create(Settings.of(3));
     world.settle();
     var drilled = drill(Machine::restore, ofSeconds(10));
@@ -611,8 +621,7 @@ class StrayTest {
 
     stray.restore(drilled);
     rest.getFirst().wipe();
-    // If it still led, the copy would give way at once, and a recovery start a new epoch.
-    rest.getLast().kill();
+    toTheSoundOne.accept(rest.getLast());
     home.forEach(Machine::start);
     world.runFor(ofSeconds(15));
 

@@ -15,6 +15,7 @@ import java.util.List;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Levels;
+import lantern.replication.consensus.LoggedLevels;
 import lantern.sim.GatewayHost;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
@@ -245,6 +246,14 @@ class FeatureLevelTest {
     try (var world = risen(TWO_REGIONS)) {
       world.settle().machines.forEach(Machine::cutPower);
       for (var machine : world.in(0)) assertTrue(levelsOf(machine.start()).allows(NEWEST));
+    }
+  }
+
+  @Test
+  void everyLaneRecordsTheRise() {
+    try (var world = risen(TWO_REGIONS.withLanes(2))) {
+      for (var lane : world.runFor(ofSeconds(2)).machines.getFirst().process.lanes)
+        assertEquals(NEWEST, LoggedLevels.committedIn(lane), lane.id().toString());
     }
   }
 
