@@ -6,10 +6,10 @@
 
 **Cause.** By the timings, browsers hold new sockets back after failed ones, across loads. That was not traced inside a browser. A refusal then looks like silence, and the client waited for two timeouts and a check.
 
-**Fix.** A client whose first socket has not opened in 3 s starts its check then. If a replica answers over HTTP, and no socket opens in 3 s more, it uses event streams until one does. It already did so after an outage. The same loads took 2, 7, 6, 6, 6 and 6 s in Firefox, and at most 6 s in Chromium.
+**This is open. A fix was built, and taken back.** A client whose first socket has not opened in 3 s starts its check then. If a replica answers over HTTP, and no socket opens in 3 s more, it uses event streams until one does. It already did so after an outage. The same loads took 2, 7, 6, 6, 6 and 6 s in Firefox, and at most 6 s in Chromium.
 
 **A first draft** gave that check one socket and 30 s. Two sockets to a frozen replica would then have passed for a block. The check now tries as many as it took before.
 
-**Tests.** "a new page has its events in a few seconds" in `fallback.test.ts`. The next two guard against a wrong verdict.
+**Tests.** Marked: "a new page has its events in a few seconds" in `fallback.test.ts`. The next two guard against a wrong verdict.
 
-**Cost.** A new client whose socket takes over 3 s to open makes two more requests, and dials again. Past 6 s it starts on streams, and reconnects once a socket is heard. A client that has ever connected behaves as before.
+**Why it was taken back.** A second tester made only the socket slow, by 6.5 to 9.5 s. The page was `live` on streams, and then dark for 7 to 10 s as it moved to a socket. The move also left the very address that had passed. A sound fix must keep the streams until the socket is open.

@@ -219,11 +219,9 @@ export class Connection {
     this.#token = token;
     this.#greetedAt = now();
     this.#watchdog.start();
-    this.#fallback.dialled();
     socket.addEventListener('open', () => {
       if (socket !== this.#socket) return;
       this.#isOpen = true;
-      this.#fallback.opened();
       if (token !== undefined) this.#greetedAt = now();
       this.#sendToken(this.#token);
       const seal = [...this.#seals.values()].join();

@@ -49,8 +49,6 @@ export class Fallback {
   /** Stands for the run of checks that is under way. */
   #timer: ReturnType<typeof setTimeout> | undefined;
   #probe: Socket | undefined;
-  #firstLook: ReturnType<typeof setTimeout> | undefined;
-  #hasOpened = false;
 
   constructor(Socket: SocketClass, owner: Owner) {
     this.#Socket = Socket;
@@ -65,20 +63,6 @@ export class Fallback {
     return this.#verdict === 'blocked';
   }
 
-  /**
-   * A browser holds a page's sockets back if an earlier page's have failed. Only a client's first
-   * socket is doubted so soon, so that a crowd that reconnects makes no more requests.
-   */
-  dialled(): void {
-    this.#firstLook ??= setTimeout(() => {
-      if (!this.#hasOpened && this.#timer === undefined) this.#checkAfter(0);
-    }, PERHAPS_HELD_MS);
-  }
-
-  opened(): void {
-    this.#hasOpened = true;
-  }
-
   /** A socket has ended before its first frame. */
   unanswered(timedOut: boolean): void {
     const enough = timedOut ? TIMEOUTS_BEFORE_CHECK : FAILURES_BEFORE_CHECK;
@@ -87,7 +71,6 @@ export class Fallback {
 
   /** A WebSocket has brought a frame, or the client has closed. */
   stop(): void {
-    clearTimeout(this.#firstLook);
     clearTimeout(this.#timer);
     this.#timer = undefined;
     this.#probe?.close();
@@ -107,17 +90,17 @@ export class Fallback {
   }
 
   async #check(url: string, isWanted: () => boolean): Promise<void> {
-    const followsOutage = this.#followsOutage;
-    const mayBeHeld = () => followsOutage || !this.#hasOpened;
+    const mayBeHeld = this.#followsOutage;
     const isUp = async () => {
       const serves = isWanted() && (await servesStreams(url));
       if (isWanted()) this.#followsOutage = !serves;
       return serves && isWanted();
     };
     if (!(await isUp())) return;
-    const answer = followsOutage ? this.#dial(url, HELD_MS) : this.#dialEnough(url, isWanted);
-    const isLate = mayBeHeld() && (await within(PERHAPS_HELD_MS, answer)) === undefined;
-    if (isLate && mayBeHeld() && isWanted()) this.#decide('perhaps_held');
+    const answer = this.#dial(url, mayBeHeld ? HELD_MS : CHECK_TIMEOUT_MS);
+    if (mayBeHeld && (await within(PERHAPS_HELD_MS, answer)) === undefined && isWanted()) {
+      this.#decide('perhaps_held');
+    }
     if (await answer) {
       if (isWanted()) this.#decide('passed');
     } else if (await isUp()) this.#decide('blocked');
@@ -127,15 +110,6 @@ export class Fallback {
     const wasBlocked = this.isBlocked;
     this.#verdict = verdict;
     if (this.isBlocked !== wasBlocked) this.#owner.changed();
-  }
-
-  /** A check that began early makes up for the failures that it did not wait for. */
-  async #dialEnough(firstUrl: string, isWanted: () => boolean): Promise<boolean> {
-    let owed = this.#hasOpened ? 0 : TIMEOUTS_BEFORE_CHECK - this.#failures;
-    for (let url = firstUrl; !(await this.#dial(url, CHECK_TIMEOUT_MS)); url = this.#owner.url()) {
-      if (owed-- <= 0 || !isWanted()) return false;
-    }
-    return true;
   }
 
   /** Whether a replica is heard over a new socket. Some proxies pass only the handshake. */
