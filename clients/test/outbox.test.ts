@@ -234,12 +234,17 @@ test("an edit that is over the relay's `bytes_per_s` becomes a reset", async (t)
   const topic = 'lisbon/limited/board';
   const grant = { publish: ['*'], reset: ['*'], limits: { bytes_per_s: 20_000 } };
   writeFileSync(join(rig.cluster.folder, 'limited'), tokenOf(rig.cluster, grant, { sub: 'relay' }));
-  rig.startRelay(t, { tokenFile: 'limited' });
+  const relay = rig.startRelay(t, { tokenFile: 'limited' });
   const pages = await rig.open(t, 'sydney', [topic]);
   await rig.docs.moveCard(db, topic, 'large', 'é'.repeat(15_000));
   await rig.edit(topic, 1);
   await rig.agree(pages);
   await rig.drained(topic);
+
+  // This fits only without the spaces that PostgreSQL prints.
+  await rig.docs.moveCard(db, topic, 'large', Array(8_000).fill(1));
+  await rig.agree(pages);
+  equal(relay.log.split('met data that is too large').length - 1, 1);
 });
 
 test('a frozen home delays no other, and a rebuilt one freezes no page', async (t) => {

@@ -11,3 +11,5 @@
 **Test.** `TestAGoodTokenServesWhileItsRenewalHangs`, and `hung-token.test.ts`.
 
 **Cost.** None.
+
+**A wrong first version** in TypeScript never waited. A second tester showed that an idle publisher then used its old grants once. It now gives each fetch 0.4 s.

@@ -11,3 +11,5 @@
 **Test.** In `outbox.test.ts`: "an edit that is over the relay's `bytes_per_s` becomes a reset".
 
 **Cost.** That board's pages reload.
+
+**A wrong first version** counted the spaces that PostgreSQL prints. A second tester had rows that fit turned into resets.

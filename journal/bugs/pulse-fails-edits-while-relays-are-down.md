@@ -11,3 +11,5 @@
 **Test.** In `outbox-pulse.test.ts`: "a pulse fails no edit while the relays are away".
 
 **Cost.** A pulse that is written or sent in another way gets no second guard. Its pool needs the lifetime that the manual asks for.
+
+A second tester confirmed that cost for prepared statements, upper case and a semicolon. 0.6.0 had no such guard at all.

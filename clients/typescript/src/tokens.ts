@@ -11,6 +11,7 @@ export type Limits = { events_per_s?: number; bytes_per_s?: number };
 type Claims = { sub?: string; exp: number; iat: number; lantern?: { limits?: Limits } };
 
 const FETCH_TIMEOUT_MS = 10_000;
+const PROMPT_FETCH_MS = 400;
 const SHORTEST_USE_MS = 1_000;
 const UNKNOWN_LIFE_MS = 60_000;
 
@@ -19,6 +20,7 @@ export class Tokens {
   readonly #source: string | Fetch | undefined;
   readonly #signedOut: ((error: LanternError) => void) | undefined;
   #token: Promise<string> | undefined;
+  #overdue: Promise<void> | undefined;
   #renewAtMs = 0;
   /** The last token fetched, which serves on while its renewal keeps failing. */
   #last: { token: string; lifeMs: number; expiresAtMs: number } | undefined;
@@ -50,11 +52,11 @@ export class Tokens {
     }
   }
 
-  /** A token that is still good serves while the next is fetched. */
+  /** A token that is still good serves if the next is slow to come. */
   async get(): Promise<string | undefined> {
     const newest = this.newest();
+    await Promise.race([newest, this.#overdue]);
     if (!this.#last || steadyMs() + SHORTEST_USE_MS > this.#last.expiresAtMs) return newest;
-    newest.catch(() => {}); // The first caller that is left with no token hears of it.
     return this.#last.token;
   }
 
@@ -97,6 +99,10 @@ export class Tokens {
     const timeout = new Promise<never>((_, reject) => {
       timer = setTimeout(reject, FETCH_TIMEOUT_MS, 'it took too long');
     });
+    let prompt: typeof timer;
+    this.#overdue = new Promise((resolve) => {
+      prompt = setTimeout(resolve, PROMPT_FETCH_MS);
+    });
     try {
       const token = await Promise.race([source(), timeout]);
       if (token === null) {
@@ -114,6 +120,7 @@ export class Tokens {
       throw this.#failure;
     } finally {
       clearTimeout(timer);
+      clearTimeout(prompt);
     }
   }
 }

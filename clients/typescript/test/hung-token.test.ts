@@ -13,3 +13,12 @@ test('a good token serves while its renewal hangs', async () => {
 
   equal(await Promise.race([tokens.get(), sleep(500, 'nothing')]), good);
 });
+
+test('a renewal that comes at once is used, since it may grant more', async () => {
+  const issued = ['e30.e30.b2xk', 'e30.e30.bmV3'];
+  const tokens = new Tokens(async () => `${issued.shift()}`);
+  tokens.accepted(`${await tokens.get()}`, 6_000);
+  await sleep(4_100);
+
+  equal(await tokens.get(), 'e30.e30.bmV3');
+});

@@ -7,6 +7,7 @@ import com.nimbusds.jose.util.JSONObjectUtils;
 import java.text.ParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import lantern.base.access.Grant;
 import lantern.base.topic.Topic;
 
@@ -16,6 +17,10 @@ import lantern.base.topic.Topic;
  * sent: Lantern decides.
  */
 public final class Permits {
+  /** Lantern does not count the spaces between a value's parts. */
+  private static final Pattern STRING_OR_SPACE =
+      Pattern.compile("(\"[^\"\\\\]*+(?:\\\\.[^\"\\\\]*+)*+\")|\\s");
+
   private record Read(String token, Grant grant, double eventsPerSecond, double bytesPerSecond) {}
 
   private volatile Read last = unlimited("");
@@ -55,7 +60,8 @@ public final class Permits {
   /** Lantern never takes more than a second's worth at once. A character is at most 3 bytes. */
   boolean isOverLimit(String data) {
     double limit = last.bytesPerSecond();
-    return 3.0 * data.length() > limit && data.getBytes(UTF_8).length > limit;
+    return 3.0 * data.length() > limit
+        && STRING_OR_SPACE.matcher(data).replaceAll("$1").getBytes(UTF_8).length > limit;
   }
 
   /** A token that cannot be read sets no topic apart from the others. */
