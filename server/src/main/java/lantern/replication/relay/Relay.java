@@ -61,7 +61,7 @@ public final class Relay implements Endpoint, Wan.Listener {
   /** Packets cost more than bytes, so each one sent to a neighbour puts off the next round. */
   private static final long PACE_PER_PACKET_NANOS = MICROSECONDS.toNanos(500);
 
-  private final RelayContext context;
+  final RelayContext context;
   private final RoundTrips roundTrips;
   private final Map<LaneId, LaneRelay> byId = new LinkedHashMap<>();
   private final Map<Integer, LaneRelay> byKey = new HashMap<>();

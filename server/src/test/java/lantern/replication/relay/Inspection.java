@@ -27,6 +27,10 @@ public final class Inspection {
     return relay.lane(lane).children().accepted();
   }
 
+  public static boolean claimsAMajority(Relay relay) {
+    return relay.context.neighbourhood().side().isMajority();
+  }
+
   public static boolean isPlanner(Relay relay) {
     return relay.routing().isPlanner();
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
@@ -167,6 +168,24 @@ class LoggedSettingsTest {
     assertFalse(files.isApplied(narrow));
     files.applyUntilDone(narrow);
     assertFalse(files.logged(home).allows(abroad.region));
+  }
+
+  @Test
+  @KnownBug("restore-applies-a-pending-widening")
+  void itIsAlsoRecalledIfTheBackupsBringTheirOldFilesBack() {
+    start(first);
+    var narrow = first.with(nowhere);
+    var restoreHome = backUp(voters, first);
+    var restoreAbroad = backUp(List.of(abroad), first);
+    give(narrow);
+    files.applyUntilDone(narrow);
+
+    files.forgetLog(home);
+    restoreHome.run();
+    restoreAbroad.run();
+    world.runFor(ofSeconds(20));
+
+    assertFalse(abroad.running().keeps(home));
   }
 
   @Test

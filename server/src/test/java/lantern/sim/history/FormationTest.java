@@ -17,13 +17,13 @@ import java.util.function.BiConsumer;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
-import lantern.base.peer.Service;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
-import lantern.replication.consensus.Consensus;
+import lantern.replication.relay.Inspection;
 import lantern.sim.Machine;
+import lantern.sim.RelayJudge;
 import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
@@ -193,8 +193,7 @@ class FormationTest {
     first.wipe().listing(List.of(first)).start();
     var heal = world.runFor(ofSeconds(5)).cut(List.of(far), rest);
 
-    var consensus = (Consensus) first.process.replica.endpoint(Service.CONTROL);
-    assertFalse(consensus.areMostVoters(first.id::equals));
+    assertFalse(Inspection.claimsAMajority(RelayJudge.relay(first)));
     StrayTest.assertHoldOutlastsRetention(world, board, heal, viewer);
   }
 

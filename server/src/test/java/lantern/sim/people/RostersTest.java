@@ -26,14 +26,21 @@ import org.junit.jupiter.api.Test;
 class RostersTest {
   private static final Duration AFTER_A_CHANGE = ofSeconds(10);
 
-  @AutoClose
-  private final World world =
-      new World(Settings.of(3, 2).inColumns().withRetention(ofSeconds(2), ofMinutes(30)), 1);
-
-  private final Gathering gathering = new Gathering(world);
-  private final Topic room = world.topics.getFirst();
+  @AutoClose private World world;
+  private Gathering gathering;
+  private Topic room;
 
   RostersTest() {
+    beginAt(FeatureLevel.NEWEST);
+  }
+
+  private void beginAt(FeatureLevel level) {
+    if (world != null) world.close();
+    world = new World(Settings.of(3, 2).inColumns().withRetention(ofSeconds(2), ofMinutes(30)), 1);
+    if (level.isBelow(FeatureLevel.NEWEST))
+      world.machines.forEach(it -> it.release = new Levels.Release(level, ofSeconds(1)));
+    gathering = new Gathering(world);
+    room = world.topics.getFirst();
     world.topology.regions().forEach(world::addGateway);
     world.settle();
   }
@@ -111,6 +118,15 @@ class RostersTest {
     world.leaders(Attendee.rosterOf(room).lane(world.topology)).getFirst().kill();
     world.time.run(ofSeconds(20).toNanos(), () -> !gathering.areRostersRight());
     gathering.requireRightWithin(Duration.ZERO);
+  }
+
+  /** Rosters are then neither renewed nor handed over. */
+  @Test
+  void bothHoldBeforeAnUpgradeHasFinished() {
+    beginAt(FeatureLevel.RELEASE_0_6);
+    aTabThatReturnsAfterItsRosterHasExpiredIsSentIt();
+    beginAt(FeatureLevel.RELEASE_0_6);
+    anElectionTakesNobodyOffARoster();
   }
 
   @Test

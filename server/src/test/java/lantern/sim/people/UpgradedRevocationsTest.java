@@ -97,6 +97,25 @@ class UpgradedRevocationsTest {
   }
 
   @Test
+  void restoringEveryHomeRevivesNoTokenThatWasRevokedSince() {
+    upgrade();
+    var backups = List.of(older.snapshot(), rebuilt.snapshot());
+    long issuedAt = world.time.nowNanos() / 1_000_000_000;
+    world.runFor(ofSeconds(10));
+    revoker.insist(older, Revocation.ofUser("bo", issuedAt + 5), world.topology.regions());
+    world.runFor(ofSeconds(10)).topology.regions().forEach(world.judge::excuseLoss);
+
+    older.restore(backups.getFirst());
+    rebuilt.restore(backups.getLast());
+    world.settle().runFor(ofSeconds(30));
+
+    var holders = hold(token("bo", null, issuedAt));
+    world.runUntil(
+        "it is judged", () -> holders.stream().allMatch(it -> it.isOut() || it.uses > 0));
+    assertEquals(0, holders.stream().mapToInt(it -> it.uses).sum());
+  }
+
+  @Test
   void oneThatIsRepeatedAfterTheUpgradeIsCopied() {
     upgrade();
     revoker.insist(older, OF_ANA, world.topology.regions());
