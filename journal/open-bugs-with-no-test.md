@@ -14,36 +14,29 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It still shows on saturated machines. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
 | A few 429s when the MTU falls | The audit, in some runs | [It was tried in the simulator](bugs/slow-disks-elect-nobody.md), and did not show |
 | A rare second copy with no silent path | Two regions got 77 bytes twice in the audit's seed 70109. [The simulator's seed 300238](seals.md) had a second copy at 54daf1c8 | Neither was traced. An audit's seed does not fix its timing, and each build draws another world from a simulator's seed |
-| New topics are made more slowly than by 0.5.0 | One home made 24 and 26 million in 170 s, against 30 million in under 55 s | It repeats on one machine, but takes minutes and a bound on real time. The cause is unknown, and no shorter test was tried |
 | A benchmark leaves more events unacknowledged than with 0.5.0 | [Three runs of each](the-port-beside-0.5.0.md), on one machine | The same |
 | On busy hosts the pace nearly doubles a catch-up | [Five replicas on four crowded cores](live-work-first.md#real-processes) | None has been written yet. `BusyHostsTest` allows twice the least possible time |
 | A home of one lane refused 9% of its publishes when calm | [One run on a region of 40](columns-of-whole-homes.md#on-real-machines), before batches were enlarged | On one simulated replica that was offered 8 and 12 MB/s, one lane refused less than eight did |
 | A lost zone's or region's viewers take 35 and 98 s to move, and storms take too long | [Full-scale runs](the-harder-target.md) | They take that many machines. Only a page's back-off has a test, in `full-replicas.test.ts` |
 | A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer. Four simulated starts, whose threads waited 150 to 500 ms for about 2 s, refused nothing |
-| Five regions fell far behind on oversold hosts | [Full-scale runs](five-region-runs.md), with no control | No cause was found. `starved-heir-keeps-its-lane` and `slow-hosts-store-nothing` are suspects, and have tests |
-| Two replicas on a drill's folders take publishes | [The fix for the erased third folder](bugs/two-drill-folders-erase-the-real-one.md) leaves it | None has been written yet |
+| Five regions fell far behind on oversold hosts | [Full-scale runs](five-region-runs.md), with no control | No cause was found. `starved-heir-keeps-its-lane` is a suspect, and has a test |
 | Python's first event in `atexit`, and its other classes after the main thread | [The fix for `Publisher`](bugs/python-fails-once-main-has-returned.md) leaves them | Two drafts were not seen to fail for that reason. The first needs Python 3.12 |
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
 | A slow uplink fails a batch | With `tc` at 64 kbit/s, none of 4 events of 60 kB was acknowledged, in each library. Timed-out requests go on filling the link | None has been written yet. It needs a shaped link |
 | Pages say `lagging` while PostgreSQL is out of connections | [The fix for the relay's stall](bugs/full-database-starves-the-relay.md) | None has been written yet |
-| A cut-off replica gives up a start that its neighbours offered | 2 runs of 2 on real processes, and 0.6.0 passes. `CopySearch.seekStart` counts "I have it" towards giving up, once the offer has lapsed | None has been written yet |
-| Another region drops a short log | 2 runs of 2. `Lane.dropIfFlawedAndForeign` asks nobody first | The same |
-| Two restored homes wait for a third | 3 runs of 3. The wait may be right, but its message names the wrong home | The same |
-| `lantern revoke` repeats with a later time | 2 runs of 2. It drops the `before` of a 424 | The same |
 | A Java listener hangs in `allOf(started())` | [The fix for the direct wait](bugs/java-listener-waits-for-its-own-thread.md) | The same |
-| A lost record outruns the log | Seeds 7420015, 7420019 and 7420029 of `settings`, of 30 new ones | The cause is not confirmed |
-| Finishing an upgrade bars a region | 3 runs of 3, with 0.6.0 beside this release | None has been written yet |
 | An ended stream's connection closes, though it did not say that it would | A test's next request failed twice under load. `EventStream` leaves the header out for the sake of Node's `fetch` | The same |
-| Refusals for a missed window are not counted | One run, on one replica | None has been written yet |
-| A simulated run of config changes does not end | `scripts/simulate 7310003 1 configs` waits for the lock in `FloorFile.storeLanes`. A simulated worker has probably stopped in an fsync while it holds that, which would be a fault of the simulator alone | A test of it would hang |
+| A config file deletes before an order | Seed 771005 of `settings`, near fa7d11c6 | It has not been traced |
+| A list widens with no order | Seeds 18 and 27 of `residency`, near cd7f58f7, if a replica waits 250 ms before it takes a new lane. In 27, a barred replica read a file that admitted its region, and put that in force | The same |
+| [A new lane has two pullers](bugs/new-lane-has-two-pullers.md) | Seed 18 of `residency` at 2f829f6e | Later commits shifted its timing |
+| [A rolling restart fails publishes on starved hosts](bugs/cold-neighbours-fail-a-rollout.md) | Two runs of `scripts/operations-run` on four cores | Its scenario failed only by chance |
+| What is left of [restored voters](bugs/restore-undoes-members-add.md) and of [two cuts](bugs/outage-joins-two-cuts.md) | Their fixes leave one case each | None has been written yet |
+| [A loopback gateway](bugs/loopback-gateway-is-called-down.md), and [a doubted certificate](bugs/status-doubts-a-working-certificate.md) | A model's runs on real processes | See their files |
 
 ## Tests that show less than was seen
 
 | Mark | What its test shows | What it leaves open |
 |---|---|---|
-| `slow-hosts-store-nothing` | While every host's threads wait up to 150 ms, a home refuses 100 of 100 publishes in 10 s. With only the home's hosts slow, it stored some | The cause. A suspect is that `Sequencer` abandons a whole batch when one of its publishes is late. This may be why [a real home stored nothing in a spike](hiccups-and-refusals.md) |
-| `flooded-topic-refuses-others` | Topics that share a slot of `TopicThrottle` are refused together | Whether that caused the 429s in the audit's `pressure` scene |
-| `window-holds-itself-down` | A model home refuses a load that fits, long after a flood | Whether a probe's short base is the cause |
 | `flood-slows-a-quiet-project` | A model home with 40 doors takes seven times as long | Why 0.5.0 did better on real hosts |
 | `catch-up-on-full-hosts` | A publish takes 3 s | The refusals that real hosts had |
 | `early-tls-close-misses-answers` | An answer is lost under TLS 1.2 | An alert that is padded past 64 bytes, which the JDK's client cannot send |
