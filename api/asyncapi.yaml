@@ -14,8 +14,8 @@ channels:
     address: /v1/ws
     description: |
       Each text frame is one JSON object. The close codes are 1012 (stopping), 1013 (full, not ready,
-      or too far behind), 4401 (token missing, bad or expired), 1009 (frame too large) and 1008 (bad
-      URL). `openapi.yaml` has the URL's parameters.
+      or too far behind), 4401 (token missing, bad or expired), 1009 (frame too large), 1003 (binary
+      frame), 1007 (bad UTF-8) and 1008 (bad URL). `openapi.yaml` has the URL's parameters.
     servers: [{ $ref: "#/servers/socket" }]
     messages:
       auth: { $ref: "#/components/messages/auth" }

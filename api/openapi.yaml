@@ -73,7 +73,10 @@ paths:
           description: Start at this time, in RFC 3339 or milliseconds since 1970. `0` gives all that is retained.
           schema: { type: string }
         - $ref: "#/components/parameters/Last"
-        - { name: limit, in: query, schema: { type: integer, default: 100, maximum: 1000 } }
+        - name: limit
+          in: query
+          description: By default 100, or 1,000 with `last`.
+          schema: { type: integer, maximum: 1000 }
       responses:
         "200":
           description: A page, of up to about 512 KiB.

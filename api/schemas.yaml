@@ -26,12 +26,12 @@ $defs:
       data: { $ref: "#/$defs/Data" }
       reset: { description: Tells the topic's viewers to reload., type: boolean }
       key:
-        description: A repeat with the same topic and key, within 5 minutes, stores nothing.
+        description: Up to 128 bytes. A repeat with the same topic and key, within 5 minutes (or `retention`, if shorter), stores nothing.
         type: [string, "null"]
         minLength: 1
         maxLength: 128
       seq: { description: Store it only as this number., type: [integer, "null"], format: int64 }
-      writer: { description: Becomes the topic's owner., type: string, minLength: 1, maxLength: 128 }
+      writer: { description: Up to 128 bytes. Becomes the topic's owner., type: string, minLength: 1, maxLength: 128 }
       keep: { description: Watchers get it for up to 30 days., type: string, examples: [7d] }
   Receipt:
     description: The event is on the disks of a majority of its home.
@@ -155,7 +155,7 @@ $defs:
     properties:
       type: { const: join }
       topic: { $ref: "#/$defs/Topic" }
-      id: { description: "Names this tab, across reconnects.", type: string, minLength: 1, maxLength: 64 }
+      id: { description: "Names this tab, across reconnects. Up to 64 bytes as JSON text.", type: string, minLength: 1, maxLength: 64 }
       state: { description: JSON of up to 256 bytes. }
   LeaveFrame:
     description: Leaves a roster. It gets no answer.
@@ -164,7 +164,7 @@ $defs:
     properties:
       type: { const: leave }
       topic: { $ref: "#/$defs/Topic" }
-      id: { description: "This tab, in case it joined only on an earlier connection.", type: string, minLength: 1, maxLength: 64 }
+      id: { description: "This tab, in case it joined only on an earlier connection. Up to 64 bytes as JSON text.", type: string, minLength: 1, maxLength: 64 }
 
   # Frames that a server sends.
   AuthedFrame:
