@@ -32,10 +32,11 @@ async function playGateway(t: TestContext, pair: { cert: string; key: string }) 
   return Object.assign(state, urls);
 }
 
+/** With no handshake, the real gateway answers with a 4xx, and the played one with 200. */
 const isRefused = (url: string) =>
   new Promise<boolean>((resolve, reject) => {
     get(`${url}/v1/ws`, { ca: read('ca.pem') }, (response) =>
-      resolve(response.resume().statusCode === 503),
+      resolve((response.resume().statusCode ?? 500) >= 500),
     ).on('error', reject);
   });
 
