@@ -9,6 +9,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Forming on an order](forming-on-an-order.md)
 - [Settings in the log](settings-in-the-log.md)
 - [Mutants that survived](mutants-that-survived.md)
+- [Replaced tests, read again](replaced-tests-read-again.md)
 - [One judge of witnesses](one-judge-of-witnesses.md)
 - [Histories that look alike](histories-that-look-alike.md)
 - [Seals](seals.md)

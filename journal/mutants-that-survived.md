@@ -14,8 +14,10 @@ After the redesigns for level 3, nine mutants outlived their scenarios, and were
 
 One attempt seemed to catch the last of these, but through a test that is marked as failing. The runner played such tests too, so any mutant that named their class counted as caught. It now skips them. The 13 other mutants that named such a class are still caught.
 
-## Four more
+## Others
 
 Two mutants that 0.6.0 had dropped are back: "The logs record the level" and "An unformed machine is no majority to other homes". Their scenarios assert the rule itself, and not a client's wrong answer.
 
 Two mutants of rosters survived once rosters were renewed under a short retention. Their rules still matter before an upgrade has finished, so their scenarios now run at level 2 too.
+
+Once witnesses kept their evidence across a restart, the table's first two needed a witness that had never held the dead epoch. And once a tab could go with no leave, the mutant of leaves needed `TabVersionsTest`.

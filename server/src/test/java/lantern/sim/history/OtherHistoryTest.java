@@ -286,7 +286,19 @@ class OtherHistoryTest {
     assertNotEquals(dead, store(first.start()).epoch());
   }
 
-  /** The witness has forgotten the dead epoch, and holds only the one that replaced it. */
+  @Test
+  void norIfTheWitnessHasOnlyEverHeldTheEpochThatReplacedIt() {
+    create(Settings.of(1, 1));
+    var snapshot = world.settle().runFor(ofSeconds(40)).machines.getFirst().snapshot();
+    var dead = store(first).epoch();
+    world.machines.forEach(Machine::wipe);
+    world.settle();
+
+    first.cutPower().restoreBlocks(snapshot);
+
+    assertNotEquals(dead, store(first.start()).epoch());
+  }
+
   @Test
   void norIfTheWitnessHasRestartedSince() {
     var dead = goBackToADeadEpoch();
