@@ -22,10 +22,16 @@ A model that wrote none of the changes read the tests, judges and mutants from b
 | `LiveConfigTest` | The new case covers the shorter time that the eased one had lost |
 | `CountedOrdersTest` | It has the three assertions of `PeerRecordsTest`'s two cases on 0.6.0 |
 | `CopiedRevocationsTest` | Its scene does lose history, and its assertion is unchanged |
-| `SettingsJudge.forget` | After it, any earlier settings excuse a replica. Only two scenarios call it, and both assert the lists themselves. It should stay out of random seeds |
+| `SettingsJudge.forget` | After it, any earlier settings excuse a replica. Only scenarios of `LoggedSettingsTest` call it, and each asserts the lists itself. It should stay out of random seeds |
 | `IssuedKeysTest` | It appends the new authority, as the guide does. It used to put that first to suit `init` |
 | The mutants of the home's file, a split's smaller side, a gateway's few voters, a log's widening and a quiet room's roster | Each breaks the same rule as before. The first is now coarser: it does what the mutant before it does, under another scenario |
 | 66fbeb69 | All nine mutations are back unchanged, and scenarios only gain assertions. One counts as caught when its home never settles, which is what its bug did |
+
+## Later changes, to fb1a943f
+
+- 3fd566a3 loosens `OrdersJudge` in three ways: an assumed record spends no order, it may return to the lists that its host last knew, and an inherited record is held against the host's own last one. Each is reasonable, and the rules for known records are unchanged. But a host that never knew a record now has its start on an inherited one checked by `SettingsJudge` alone.
+- Two fixes were taken back. Their tests stay, marked `firefox-falls-back-late` and `restores-void-later-tokens`. The mutant "A restore does not move the date of the upgrade" went with its code.
+- Two mutants of rosters are now caught at level 2, with the same mutations.
 
 ## Histories that look alike
 
