@@ -235,6 +235,10 @@ test("an edit that is over the relay's `bytes_per_s` becomes a reset", async (t)
   const grant = { publish: ['*'], reset: ['*'], limits: { bytes_per_s: 20_000 } };
   writeFileSync(join(rig.cluster.folder, 'limited'), tokenOf(rig.cluster, grant, { sub: 'relay' }));
   const relay = rig.startRelay(t, { tokenFile: 'limited' });
+  // A row from before a relay has settled its generation may be reset unread.
+  await rig.heartbeat();
+  await rig.edit(topic, 1);
+  await rig.drained(topic);
   const pages = await rig.open(t, 'sydney', [topic]);
   await rig.docs.moveCard(db, topic, 'large', 'é'.repeat(15_000));
   await rig.edit(topic, 1);

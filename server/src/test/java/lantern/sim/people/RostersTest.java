@@ -92,6 +92,10 @@ class RostersTest {
 
   @Test
   void aTabThatReturnsAfterItsRosterHasExpiredIsSentIt() {
+    requireRosterOnLateReturn();
+  }
+
+  private void requireRosterOnLateReturn() {
     var guest = oneOnEachHost().getFirst();
     world.runFor(ofSeconds(30));
     int rosters = guest.rosters;
@@ -102,6 +106,10 @@ class RostersTest {
 
   @Test
   void anElectionTakesNobodyOffARoster() {
+    requireWholeRostersThroughElections();
+  }
+
+  private void requireWholeRostersThroughElections() {
     var leader = world.leaders(Attendee.rosterOf(room).lane(world.topology)).getFirst();
     var others = world.hosts().stream().filter(it -> !it.equals(leader));
     var guests = others.map(it -> gathering.join(room, List.of(it))).toList();
@@ -124,9 +132,9 @@ class RostersTest {
   @Test
   void bothHoldBeforeAnUpgradeHasFinished() {
     beginAt(FeatureLevel.RELEASE_0_6);
-    aTabThatReturnsAfterItsRosterHasExpiredIsSentIt();
+    requireRosterOnLateReturn();
     beginAt(FeatureLevel.RELEASE_0_6);
-    anElectionTakesNobodyOffARoster();
+    requireWholeRostersThroughElections();
   }
 
   @Test
