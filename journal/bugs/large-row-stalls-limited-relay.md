@@ -13,3 +13,5 @@
 **Cost.** That board's pages reload.
 
 **A wrong first version** counted the spaces that PostgreSQL prints. A second tester had rows that fit turned into resets.
+
+**Its test then failed CI,** though it passed alone. The test before it purges the outbox by hand, so this test's relay starts a generation, which reset the large row unread. The test now waits for a heartbeat and one stored edit first. Its assertion is unchanged.
