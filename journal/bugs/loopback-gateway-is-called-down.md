@@ -6,4 +6,10 @@
 
 **Cause.** Such a gateway is now named by its machine's address, and the commands dial the name.
 
-**Why it is open.** The name and the address must travel apart, which changes a message. Taking the fix back would hide dead gateways again, which is worse. It has no test, since it needs two network namespaces.
+**Fix.** Such a gateway's name has both addresses, as in `127.0.0.1:9400(192.0.2.7)`. A command calls the first if the second is its own machine's. Elsewhere it says that the gateway cannot be asked, since that address would be another process's.
+
+**Wrong guesses.** It seemed to need a new message, and two network namespaces for a test. The form `192.0.2.7@127.0.0.1:9400` was set aside: a command of 0.6.0 would take it for a URL, and call its own machine.
+
+**Test.** `AdminTest.aLoopbackAdminPortIsAskedFromItsOwnMachineOnly`, and `GatewayNameTest`.
+
+**Cost.** A longer name. A command of 0.6.0 cannot ask such a gateway.

@@ -95,8 +95,11 @@ public final class AdminClient implements AutoCloseable {
    * Gives one process's answer to {@code take}, on any thread. The result says why there was none.
    */
   <T> CompletableFuture<Optional<String>> get(
-      String address, String path, Optional<String> token, Class<T> type, Consumer<T> take) {
-    if (ANY_HOST.matcher(address).lookingAt()) {
+      String name, String path, Optional<String> token, Class<T> type, Consumer<T> take) {
+    var loopback = LoopbackName.parse(name);
+    String address = loopback.map(LoopbackName::address).orElse(name);
+    if (ANY_HOST.matcher(address).lookingAt()
+        || loopback.filter(it -> !it.isOnThisMachine()).isPresent()) {
       return CompletableFuture.completedFuture(
           Optional.of("cannot be asked; start it with an --admin address that others can reach"));
     }

@@ -10,10 +10,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import lantern.base.config.Notation;
+import lantern.node.admin.LoopbackName;
 
 /**
  * A gateway is known by its admin address, which must tell it from the others and outlast a
- * restart. A host that every machine may share gives way to this machine's own address.
+ * restart. So a host that every machine may share needs this machine's own address too.
  */
 final class GatewayName {
   private GatewayName() {}
@@ -26,17 +27,19 @@ final class GatewayName {
     String host = admin.getHostString();
     InetAddress bound = InetAddress.getByName(host);
     boolean isUsualLoopback = bound.equals(NetUtil.LOCALHOST4) || bound.equals(NetUtil.LOCALHOST6);
-    if (bound.isAnyLocalAddress() || isUsualLoopback) {
-      host =
-          outward
-              .get()
-              .filter(it -> !it.isLoopbackAddress())
-              .map(NetUtil::toAddressString)
-              .orElse(host);
-    } else if (host.equalsIgnoreCase("localhost")) {
-      host = NetUtil.toAddressString(bound);
-    }
-    return Notation.hostAndPort(InetSocketAddress.createUnresolved(host, admin.getPort()));
+    if (!isUsualLoopback && host.equalsIgnoreCase("localhost")) return named(bound, admin);
+    String given = Notation.hostAndPort(admin);
+    if (!isUsualLoopback && !bound.isAnyLocalAddress()) return given;
+    return outward
+        .get()
+        .filter(own -> !own.isLoopbackAddress())
+        .map(own -> isUsualLoopback ? new LoopbackName(given, own).toString() : named(own, admin))
+        .orElse(given);
+  }
+
+  private static String named(InetAddress host, InetSocketAddress admin) {
+    return Notation.hostAndPort(
+        InetSocketAddress.createUnresolved(NetUtil.toAddressString(host), admin.getPort()));
   }
 
   /** By the route to the first of these that has one. Nothing is sent. */

@@ -18,9 +18,11 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import lantern.base.access.Grant;
 import lantern.base.access.Mint;
@@ -280,6 +282,27 @@ class AdminTest {
 
       assertEquals(40, view.regions().getFirst().states().getFirst().clients().connections());
       assertTrue(view.regions().getLast().replicas().getFirst().error().startsWith("is down"));
+    }
+  }
+
+  @Test
+  void aLoopbackAdminPortIsAskedFromItsOwnMachineOnly() throws Exception {
+    int port = replica.admin.address().getPort();
+    var answers = new ArrayList<ReplicaState>();
+    try (var client = new AdminClient(config(port))) {
+      Function<String, Optional<String>> askOn =
+          machine -> {
+            var name = new LoopbackName("127.0.0.1:" + port, InetAddress.ofLiteral(machine));
+            var token = Optional.of(adminToken);
+            return client
+                .get(name.toString(), "/v1/state", token, ReplicaState.class, answers::add)
+                .join();
+          };
+
+      assertTrue(askOn.apply("2001:db8::7").orElseThrow().startsWith("cannot be asked"));
+      assertEquals(List.of(), answers);
+      assertEquals(Optional.empty(), askOn.apply("127.0.0.1"));
+      assertEquals(1, answers.size());
     }
   }
 
