@@ -15,23 +15,20 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A few 429s when the MTU falls | The audit, in some runs | [It was tried in the simulator](bugs/slow-disks-elect-nobody.md), and did not show |
 | A rare second copy with no silent path | Two regions got 77 bytes twice in the audit's seed 70109. [The simulator's seed 300238](seals.md) had a second copy at 54daf1c8 | Neither was traced. An audit's seed does not fix its timing, and each build draws another world from a simulator's seed |
 | A benchmark leaves more events unacknowledged than with 0.5.0 | [Three runs of each](the-port-beside-0.5.0.md), on one machine | The same |
-| On busy hosts the pace nearly doubles a catch-up | [Five replicas on four crowded cores](live-work-first.md#real-processes) | None has been written yet. `BusyHostsTest` allows twice the least possible time |
+| On busy hosts the pace nearly doubles a catch-up | [Five replicas on four crowded cores](live-work-first.md#real-processes) | The simulator's busy hosts, short of processors or of network, were level within 1 s of the least possible time |
 | A home of one lane refused 9% of its publishes when calm | [One run on a region of 40](columns-of-whole-homes.md#on-real-machines), before batches were enlarged | On one simulated replica that was offered 8 and 12 MB/s, one lane refused less than eight did |
 | A lost zone's or region's viewers take 35 and 98 s to move, and storms take too long | [Full-scale runs](the-harder-target.md) | They take that many machines. Only a page's back-off has a test, in `full-replicas.test.ts` |
 | A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer. Four simulated starts, whose threads waited 150 to 500 ms for about 2 s, refused nothing |
 | Five regions fell far behind on oversold hosts | [Full-scale runs](five-region-runs.md), with no control | No cause was found. `starved-heir-keeps-its-lane` is a suspect, and has a test |
 | Python's first event in `atexit`, and its other classes after the main thread | [The fix for `Publisher`](bugs/python-fails-once-main-has-returned.md) leaves them | Two drafts were not seen to fail for that reason. The first needs Python 3.12 |
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
-| A slow uplink fails a batch | With `tc` at 64 kbit/s, none of 4 events of 60 kB was acknowledged, in each library. Timed-out requests go on filling the link | None has been written yet. It needs a shaped link |
-| Pages say `lagging` while PostgreSQL is out of connections | [The fix for the relay's stall](bugs/full-database-starves-the-relay.md) | None has been written yet |
 | A Java listener hangs in `allOf(started())` | [The fix for the direct wait](bugs/java-listener-waits-for-its-own-thread.md) | The same |
-| An ended stream's connection closes, though it did not say that it would | A test's next request failed twice under load. `EventStream` leaves the header out for the sake of Node's `fetch` | The same |
 | A config file deletes before an order | Seed 771005 of `settings`, near fa7d11c6 | It has not been traced |
 | A list widens with no order | Seeds 18 and 27 of `residency`, near cd7f58f7, if a replica waits 250 ms before it takes a new lane. In 27, a barred replica read a file that admitted its region, and put that in force | The same |
 | [A new lane has two pullers](bugs/new-lane-has-two-pullers.md) | Seed 18 of `residency` at 2f829f6e | Later commits shifted its timing |
 | [A rolling restart fails publishes on starved hosts](bugs/cold-neighbours-fail-a-rollout.md) | Two runs of `scripts/operations-run` on four cores | Its scenario failed only by chance |
-| What is left of [restored voters](bugs/restore-undoes-members-add.md) and of [two cuts](bugs/outage-joins-two-cuts.md) | Their fixes leave one case each | None has been written yet |
-| [A loopback gateway](bugs/loopback-gateway-is-called-down.md), and [a doubted certificate](bugs/status-doubts-a-working-certificate.md) | A model's runs on real processes | See their files |
+| What is left of [restored voters](bugs/restore-undoes-members-add.md) | Its fix leaves one case | None has been written yet |
+| [A doubted certificate](bugs/status-doubts-a-working-certificate.md) | A model's run on real processes | The same files are an outage if clients trust the new authority, and no replica can tell |
 
 ## Tests that show less than was seen
 

@@ -162,3 +162,20 @@ test('a relay goes on while the database takes no more connections', async (t) =
   await query('alter role relay connection limit -1');
   await rig.agree(pages);
 });
+
+test('pages that get every edit are live, though the database takes no more connections', {
+  todo: 'known bug full-database-shows-lagging',
+}, async (t) => {
+  await query(`set local role relay; ${TABLES}`);
+  const relay = rig.startRelay(t, { url: urlOf('relay') });
+  await rig.heartbeat();
+  t.after(() => query('alter role relay connection limit -1'));
+  await query('alter role relay connection limit 0');
+  await until('it is refused', () => /too many connections/.test(relay.log));
+  const topic = 'lisbon/still-full/board';
+  await rig.edit(topic);
+  await rig.heartbeat();
+
+  const page = rig.follow(rig.connect(t, 'sydney'), topic, () => rig.fetchBoard(topic));
+  await rig.agree([page], 'live', soon);
+});

@@ -8,6 +8,6 @@
 
 **Fix.** The relay keeps its connections, shares them, and never gives up the last for a redial. Rows go on. But until a redial succeeds, its heartbeats vouch for no board, as when the pulse has stopped.
 
-**Test.** The last in `outbox-rights.test.ts`.
+**Test.** In `outbox-rights.test.ts`: "a relay goes on while the database takes no more connections".
 
-**Cost.** Pages get every edit, but still say `lagging` meanwhile.
+**Cost.** Pages get every edit, but still say `lagging` meanwhile. The next test there shows that, marked `full-database-shows-lagging`.

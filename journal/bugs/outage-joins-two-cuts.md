@@ -14,4 +14,4 @@
 
 **Cost.** One small message a second from each such replica, until the leader has acted.
 
-**What remains.** The word is only in memory. It is lost if every replica that heard the region restarts before the home works again.
+**What remains.** The word is only in memory. It is lost if every replica that heard the region restarts before the home works again. `WholeHoldTest.orHasRestartedSince` shows that, under a mark.

@@ -206,6 +206,31 @@ for (const [count, size, bytesPerSecond] of [
   });
 }
 
+test('stores a batch that its uplink can carry in half the timeout', {
+  todo: 'known bug slow-uplink-fails-a-batch',
+}, async (t) => {
+  const { publisher, home, pass } = scene(t);
+  const [bytesPerSecond, stepMs] = [8_000, 100];
+  // The kernel goes on sending what a request wrote, though that has been given up.
+  const sending = new Set<{ left: number; arrive: () => void }>();
+  home.answer = (call) =>
+    new Promise((resolve, reject) => {
+      const arrive = () => call.signal.aborted || resolve(home.store(call));
+      sending.add({ left: call.body.length, arrive });
+      call.signal.onabort = reject;
+    });
+  const result = outcomes(range(4).map(() => publisher.publish('lisbon/a', 'x'.repeat(60_000))));
+  for (const _ of range(90_000 / stepMs)) {
+    await pass(stepMs);
+    const share = (bytesPerSecond * stepMs) / 1000 / sending.size;
+    for (const request of sending) {
+      request.left -= share;
+      if (request.left <= 0 && sending.delete(request)) request.arrive();
+    }
+  }
+  deepEqual(await result, range(4));
+});
+
 test('a home that is down drives no other off its replica', async (t) => {
   const { publisher, home, pass } = scene(t);
   home.answer = (call) =>

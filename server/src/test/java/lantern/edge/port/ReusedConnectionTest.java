@@ -1,12 +1,14 @@
 package lantern.edge.port;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import lantern.KnownBug;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,25 @@ class ReusedConnectionTest {
 
       assertEquals(101, proxy.write(bytes.toByteArray()).response().status());
       proxy.expectFrame("'type':'subscribed'");
+    }
+  }
+
+  @Test
+  @KnownBug("ended-stream-closes-unannounced")
+  void aConnectionOutlivesItsStreamUnlessItSaidOtherwise() throws Exception {
+    try (var port = new Port()) {
+      Caller proxy = port.connect().request("GET /v1/events");
+      // Line by line, since a reader of chunks reads nothing after the last.
+      boolean saidItCloses = false;
+      for (String line; !(line = proxy.line()).equals("0"); ) {
+        saidItCloses |= line.equals("connection: close");
+      }
+      assertEquals("", proxy.line());
+
+      if (!saidItCloses) {
+        assertDoesNotThrow(
+            () -> proxy.post("{'topic':'lisbon/other','data':1}").expect(200, "'seq'"));
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Room;
 import lantern.base.topic.Topic;
@@ -67,6 +68,16 @@ class WholeHoldTest {
     healACutDuringAnOutage();
 
     world.time.after(ofSeconds(15).toNanos(), world.cut(home.subList(0, 1), majority));
+
+    assertACutGetsTheWholeHold();
+  }
+
+  @Test
+  @KnownBug("outage-joins-two-cuts")
+  void orHasRestartedSince() {
+    healACutDuringAnOutage();
+
+    home.getFirst().kill();
 
     assertACutGetsTheWholeHold();
   }
