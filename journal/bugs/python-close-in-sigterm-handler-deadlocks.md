@@ -10,7 +10,7 @@
 
 A second tester found that this fix had a fault of its own. A handler that raised inside `submit` left events queued with no turn asked for, and later calls took that turn for due. A flag that is set last now says whether one is.
 
-**Still open,** as `python-handler-deadlocks-on-logging`. The signal may land while its thread holds a lock that is not the library's, such as that of a logging handler, to which httpx writes on the sending thread. No wait of ours can let that go.
+Locks that are not the library's were [a bug of their own](python-handler-deadlocks-on-logging.md).
 
 **Test.** `test_a_signal_handler_may_close_a_publisher_in_the_middle_of_submit`.
 

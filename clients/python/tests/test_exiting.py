@@ -62,13 +62,40 @@ def test_events_are_stored_after_main_has_returned(home, ending, host, token):
     assert (home.stored, ended.stderr) == (list(range(10)), "")
 
 
-def test_a_first_event_at_exit_is_stored_or_refused_at_once(home):
-    """Python 3.12 starts no thread at exit, so there the publisher cannot begin."""
+@pytest.mark.parametrize(("host", "token"), [("127.0.0.1", "fetch"), ("localhost", "None")])
+def test_a_first_event_at_exit_is_stored_though_no_thread_can_start(home, host, token):
+    """Python 3.12 refuses threads there by itself."""
     ending = """
+def refuse(_):
+    raise RuntimeError("can't create new thread at interpreter shutdown")
+
+def last_words():
+    threading.Thread.start = refuse
+    submit(publisher)
+    assert publisher.submit("a/b", 10).result().seq == 11
+    publisher.publish("a/b", 11)
+    publisher.close()
+
 publisher = make()
-atexit.register(publisher.close)
-atexit.register(submit, publisher)
+is_exiting.set()
+atexit.register(last_words)
 """
-    ended = run(home.url.replace("127.0.0.1", "localhost"), "None", ending)
-    is_refused = "can't create new thread" in ended.stderr
-    assert home.stored == ([] if is_refused else list(range(10)))
+    ended = run(home.url.replace("127.0.0.1", host), token, ending)
+    assert (home.stored, ended.stderr) == (list(range(12)), "")
+
+
+@pytest.mark.xfail(strict=False, reason="known bug python-async-fails-once-main-has-returned")
+def test_an_async_publisher_works_after_main_has_returned(home):
+    ending = """
+import asyncio
+from lantern_client import AsyncPublisher
+
+async def publish():
+    async with AsyncPublisher(sys.argv[1], token=fetch, timeout=3) as publisher:
+        await publisher.publish("a/b", 1)
+
+is_exiting.set()
+after_main(lambda: asyncio.run(publish()))
+"""
+    run(home.url, "None", ending)
+    assert home.stored == [1]

@@ -7,7 +7,7 @@ import sys
 from contextlib import asynccontextmanager, suppress
 
 import pytest
-from lantern_client import Lantern
+from lantern_client import Lantern, Publisher
 from websockets import ConnectionClosed
 from websockets.asyncio.server import serve
 
@@ -160,9 +160,7 @@ with Publisher(sys.argv[1], timeout=2) as publisher:
     assert home.stored == [1, 2]
 
 
-@known_bug("python-publisher-breaks-a-gevent-worker")
 def test_two_publishers_work_under_gevent(home):
-    pytest.importorskip("gevent")
     program = """
 from gevent import monkey
 monkey.patch_all()
@@ -175,6 +173,32 @@ with Publisher(sys.argv[1], timeout=2) as first, Publisher(sys.argv[1], timeout=
 """
     run(home, program)
     assert home.stored == [1, 2]
+
+
+@pytest.mark.parametrize("preload", ["", "import lantern_client"])
+def test_no_other_greenlet_finds_itself_in_a_publishers_loop(home, preload):
+    """Django refuses queries there. Logging makes each loop give way in the middle of a turn."""
+    program = """
+from gevent import monkey
+monkey.patch_all()
+import asyncio, gevent, logging, sys
+from lantern_client import Publisher
+
+logging.basicConfig(level=logging.DEBUG, handlers=[logging.NullHandler()])
+
+def publish():
+    with Publisher(sys.argv[1], token=lambda: "e30.e30.c2ln") as publisher:
+        for _ in range(5):
+            publisher.publish("a/b", 1)
+
+publishers = [gevent.spawn(publish) for _ in range(3)]
+while not all(one.ready() for one in publishers):
+    assert asyncio._get_running_loop() is None
+    gevent.sleep(0)
+gevent.joinall(publishers, raise_error=True)
+"""
+    run(home, preload + program)
+    assert home.stored == [1] * 15
 
 
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="eager tasks came with Python 3.12")
@@ -329,7 +353,6 @@ publisher.submit("a/b", 3).result()
     assert home.stored[-1] == 3
 
 
-@known_bug("python-handler-deadlocks-on-logging")
 def test_a_signal_handler_may_close_a_publisher_in_the_middle_of_logging(home):
     program = """
 import logging, signal, sys
@@ -347,3 +370,31 @@ signal.signal(signal.SIGTERM, lambda *_: publisher.close())
 logging.info("working")
 """
     run(home, program)
+    assert home.stored == [1]
+
+
+def test_a_signal_handler_may_close_a_publisher_in_the_middle_of_reading_a_future(home):
+    program = """
+import signal, sys, threading
+from lantern_client import Publisher
+
+def interrupt(frame, event, _):
+    if event == "return" and frame.f_code.co_name == "__enter__":
+        sys.setprofile(None)
+        is_reading.set()
+        signal.raise_signal(signal.SIGTERM)
+
+is_reading = threading.Event()
+publisher = Publisher(sys.argv[1], token=lambda: is_reading.wait() and "e30.e30.c2ln")
+signal.signal(signal.SIGTERM, lambda *_: publisher.close())
+future = publisher.submit("a/b", 1)
+sys.setprofile(interrupt)
+assert future.result().seq == 1
+"""
+    run(home, program)
+
+
+def test_what_is_logged_while_sending_reaches_the_log_once(home, caplog):
+    with caplog.at_level("INFO"), Publisher(home.url) as publisher:
+        publisher.publish("a/b", 1)
+    assert [record.name for record in caplog.records] == ["httpx"]

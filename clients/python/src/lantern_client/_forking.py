@@ -8,27 +8,45 @@ import encodings.idna  # noqa: F401  A worker would import it at the first looku
 import os
 import selectors
 import threading
+from collections.abc import Mapping
 from contextlib import ExitStack
+from typing import Any
 from weakref import WeakSet
+
+from . import _greenlets
 
 _LONGEST_WAIT_S = 5
 """Only a callback that blocks takes so long, and it may be waiting for the thread that forks."""
 
 
-class RestingSelector(selectors.DefaultSelector):
+class RestingSelector(selectors.BaseSelector):
     """Its loop's thread holds `working`, except while it waits here."""
 
     def __init__(self) -> None:
-        super().__init__()
-        self.working = threading.RLock()
+        self._inner = selectors.DefaultSelector()  # gevent may have replaced it since the import.
+        # asyncio allows a real thread one task at a time, so greenlets' loops take whole turns.
+        other = next(iter(_selectors), None) if _greenlets.are_threads() else None
+        self.working: threading.RLock = other.working if other else threading.RLock()
         _selectors.add(self)
 
     def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
         self.working.release()
         try:
-            return super().select(timeout)
+            return self._inner.select(timeout)
         finally:
             self.working.acquire()
+
+    def register(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
+        return self._inner.register(fileobj, events, data)
+
+    def unregister(self, fileobj: Any) -> selectors.SelectorKey:
+        return self._inner.unregister(fileobj)
+
+    def get_map(self) -> Mapping[Any, selectors.SelectorKey]:
+        return self._inner.get_map()
+
+    def close(self) -> None:
+        self._inner.close()
 
 
 _selectors: WeakSet[RestingSelector] = WeakSet()

@@ -1,23 +1,34 @@
 """The event loop of a blocking publisher, which must work until its process ends."""
 
 import asyncio
+import logging
+import queue
 import threading
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from contextlib import suppress
+from contextvars import copy_context
 from functools import partial
-from queue import SimpleQueue
 from typing import Any, ParamSpec, TypeVar, TypeVarTuple
 
 from ._forking import RestingSelector
+from ._greenlets import own_running_loop
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 _Ts = TypeVarTuple("_Ts")
+_Call = tuple[Future[Any], Callable[[], Any]]
 
 _FIRST_WORKERS = 2
 """One for the token function, and one for looking up hosts."""
 _MOST_WORKERS = 32
+_LOG_PATIENCE_S = 1
+_MOST_WAITING_RECORDS = 1_000
+_LOGGERS = (
+    *("asyncio", "concurrent.futures", "httpx", "lantern_client"),
+    *(f"httpcore.{part}" for part in ("connection", "http11", "proxy", "socks")),
+)
+"""Those that are written to from the loop. A logger's filters do not see its children's records."""
 
 
 class LastingLoop(asyncio.SelectorEventLoop):
@@ -30,15 +41,29 @@ class LastingLoop(asyncio.SelectorEventLoop):
     def __init__(self) -> None:
         self._between_turns = RestingSelector()
         super().__init__(self._between_turns)
-        self._workers = _Workers()
+        self._workers = _Workers(_MOST_WORKERS)
+        self._scribe = _Workers(1)
 
     def start_workers(self) -> None:
         """Call it ahead of need, since Python 3.12 starts no thread during `atexit`."""
         for _ in range(_FIRST_WORKERS):
             self._workers.add()
+        self._scribe.add()
+        for name in _LOGGERS:
+            if _log_aside not in (filters := logging.getLogger(name).filters):
+                filters.insert(0, _log_aside)
+
+    def log(self, record: logging.LogRecord) -> None:
+        """A thread that waits for this loop in a signal handler may be holding the log's locks."""
+        earlier = self._scribe.unfinished
+        if earlier < _MOST_WAITING_RECORDS:
+            handle = logging.getLogger(record.name).handle
+            written = self._scribe.submit(copy_context().run, handle, record)
+            with suppress(TimeoutError):
+                written.exception(0 if earlier else _LOG_PATIENCE_S)
 
     def run_forever(self) -> None:
-        with self._between_turns.working:
+        with self._between_turns.working, own_running_loop():
             super().run_forever()
 
     def run_in_executor(
@@ -49,15 +74,45 @@ class LastingLoop(asyncio.SelectorEventLoop):
     def close(self) -> None:
         super().close()
         self._workers.dismiss()
+        self._scribe.dismiss()
+
+
+class CallersLoop(asyncio.SelectorEventLoop):
+    """Needs no thread but the one that runs it, on which it also makes its blocking calls."""
+
+    def run_in_executor(
+        self, executor: Executor | None, func: Callable[[*_Ts], _T], *args: *_Ts
+    ) -> asyncio.Future[_T]:
+        future: asyncio.Future[_T] = self.create_future()
+        asyncio._set_running_loop(None)  # The call may run a loop of its own, as on a worker.
+        try:
+            future.set_result(func(*args))
+        except Exception as error:
+            future.set_exception(error)
+        finally:
+            asyncio._set_running_loop(self)
+        return future
+
+
+def _log_aside(record: logging.LogRecord) -> bool:
+    loop = asyncio._get_running_loop()
+    if isinstance(loop, LastingLoop):
+        loop.log(record)
+    return not isinstance(loop, LastingLoop)
 
 
 class _Workers(Executor):
     """Daemon threads, so a call that hangs does not keep the process alive."""
 
-    def __init__(self) -> None:
-        self._calls: SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None] = SimpleQueue()
+    def __init__(self, most: int) -> None:
+        self._most = most
+        self._calls: queue.SimpleQueue[_Call | None] = queue.SimpleQueue()
         self._unfinished: set[Future[Any]] = set()
         self._count = 0
+
+    @property
+    def unfinished(self) -> int:
+        return sum(not future.done() for future in list(self._unfinished))
 
     def add(self) -> None:
         threading.Thread(target=self._work, name="lantern-worker", daemon=True).start()
@@ -66,7 +121,7 @@ class _Workers(Executor):
     def submit(self, fn: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> Future[_T]:
         future: Future[_T] = Future()
         self._unfinished.add(future)
-        if self._count < min(len(self._unfinished), _MOST_WORKERS):
+        if self._count < min(len(self._unfinished), self._most):
             with suppress(RuntimeError):  # No thread can be started, so the call waits its turn.
                 self.add()
         self._calls.put((future, partial(fn, *args, **kwargs)))

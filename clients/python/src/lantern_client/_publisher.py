@@ -1,20 +1,23 @@
 import asyncio
 import os
 import threading
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Future
+from contextlib import contextmanager
 from datetime import datetime
 from typing import Self, Unpack, cast
 from weakref import WeakSet
 
+from . import _greenlets
 from ._dispatcher import Dispatcher
 from ._drafts import RESET, Draft, PublishOptions
 from ._errors import IncompleteError, LanternError
 from ._groups import Group, grouped
 from ._latch import Latch
-from ._loop import LastingLoop
+from ._loop import CallersLoop, LastingLoop
 from ._orders import Order, revocation
 from ._publisher_base import PublisherBase
+from ._submission import Submission
 from ._values import Receipt
 
 _THREAD_NAME = "lantern-publisher"
@@ -26,8 +29,6 @@ class Publisher(PublisherBase):
     Share one between threads. It sends from a thread of its own, and a forked child starts another.
     """
 
-    _lock = threading.RLock()
-    """Orders each publisher's start, its events and its end."""
     _started: "WeakSet[Publisher]" = WeakSet()
 
     def publish(self, topic: str, data: object, **options: Unpack[PublishOptions]) -> Receipt:
@@ -51,11 +52,10 @@ class Publisher(PublisherBase):
 
         The future cannot be cancelled. Its callbacks run on the sending thread, and must not block.
         """
-        future: Future[Receipt] = Future()
-        future.set_running_or_notify_cancel()
-        draft = Draft(topic, data, options, self._settings.timeout, future)
+        submission = Submission()
+        draft = Draft(topic, data, options, self._settings.timeout, submission)
         self._add([draft], draft.cost)
-        return future
+        return submission.future
 
     def publish_all(self, events: Iterable[tuple[str, object]]) -> list[Receipt]:
         """Publishes any number of pairs of a topic and data, as fast as the cluster takes them.
@@ -118,27 +118,56 @@ class Publisher(PublisherBase):
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    @property
+    def _lock(self) -> "threading.RLock":
+        """Orders each publisher's start, its events and its end."""
+        kind = _greenlets.are_threads()
+        return _locks.get(kind) or _locks.setdefault(kind, threading.RLock())
+
     def _add(self, drafts: list[Draft], cost: int) -> None:
         with self._lock:
             self._require_open()
-            (self._dispatcher or self._start()).add(drafts, cost)
+            if dispatcher := self._dispatcher or self._start():
+                dispatcher.add(drafts, cost)
+                return
+        with self._on_this_thread() as dispatcher:
+            dispatcher.add(drafts, cost)
 
     def _carry_out(self, order: Order) -> None:
         _require_may_block()
         with self._lock:
             self._require_open()
-            dispatcher = self._dispatcher or self._start()
-            done = asyncio.run_coroutine_threadsafe(dispatcher.carry_out(order), dispatcher.loop)
-        self._await(done)
+            if dispatcher := self._dispatcher or self._start():
+                work = dispatcher.carry_out(order)
+                done = asyncio.run_coroutine_threadsafe(work, dispatcher.loop)
+        if dispatcher:
+            self._await(done)
+            return
+        with self._on_this_thread() as dispatcher:
+            dispatcher.loop.run_until_complete(dispatcher.carry_out(order))
 
-    def _start(self) -> Dispatcher:
+    @contextmanager
+    def _on_this_thread(self) -> Iterator[Dispatcher]:
+        """Whatever the block adds has its outcome when the block ends."""
+        with asyncio.Runner(loop_factory=CallersLoop) as runner:
+            dispatcher = Dispatcher(self._settings, runner.get_loop(), threading.RLock())
+            try:
+                yield dispatcher
+            finally:
+                runner.run(dispatcher.aclose())
+
+    def _start(self) -> Dispatcher | None:
+        """Gives none if the program is ending and no thread can be started, as on Python 3.12."""
         loop = LastingLoop()
         try:
             dispatcher = Dispatcher(self._settings, loop, self._lock)
             loop.start_workers()
             threading.Thread(None, _run, _THREAD_NAME, [loop], daemon=True).start()
-        except Exception:
+        except Exception as error:
             loop.close()
+            is_ending = isinstance(error, RuntimeError) and not threading.main_thread().is_alive()
+            if is_ending and not asyncio._get_running_loop():
+                return None
             raise
         self._dispatcher = dispatcher  # Only now, or `close` would wait for a loop that never ran.
         self._started.add(self)
@@ -161,12 +190,14 @@ class Publisher(PublisherBase):
     @classmethod
     def _start_afresh_after_fork(cls) -> None:
         """The parent's threads are gone, and its pending events are its own to send."""
-        cls._lock = threading.RLock()
+        _locks.clear()
         for publisher in cls._started:
             _inherited.append(publisher._dispatcher)
             publisher._dispatcher = None
 
 
+_locks: "dict[bool, threading.RLock]" = {}
+"""One of each kind, since gevent may replace Python's after this module has been imported."""
 _inherited: list[Dispatcher | None] = []
 """A child shares these loops' sockets and selectors with its parent, so it must never free them."""
 
