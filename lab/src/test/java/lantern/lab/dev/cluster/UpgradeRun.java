@@ -37,7 +37,7 @@ class UpgradeRun {
   private static final Path OLD = Path.of(System.getProperty("lantern.old"));
   private static final Path NEW = Path.of(System.getProperty("lantern.new"));
   private static final Region LISBON = new Region("lisbon");
-  private static final String TOO_OLD = "THIS PROCESS IS TOO OLD";
+  private static final String TOO_OLD = "This process is too old";
 
   private final List<SteadyPublisher.Setback> failed = new ArrayList<>();
   private final Inspector inspector;
