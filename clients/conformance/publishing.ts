@@ -247,6 +247,31 @@ export const PUBLISHING: Cases = {
     await play('lisbon/bytes', { bytes_per_s: 7_000 });
   },
 
+  async "an event that never fits its token's limit holds up no other topic"({ server, open }) {
+    server.afterPostSteps = (post) =>
+      post.body.length > 10_000
+        ? refusal(429, { error: 'overloaded', limit: 'token' }, { 'retry-after': '120' })
+        : server.home.store(post);
+    const token = signToken('secret', 3_600, { lantern: { limits: { bytes_per_s: 10_000 } } });
+    const client = open({ token, timeout_ms: 30_000 });
+    equal((await client.publish('lisbon/large', `"${'x'.repeat(20_000)}"`)).code, 'overloaded');
+    equal((await client.publish(TOPIC, 1)).seq, 1);
+  },
+
+  async "after a refusal, requests keep to the pace of their token's limit"({ server, open }) {
+    const token = signToken('secret', 3_600, { lantern: { limits: { events_per_s: 10 } } });
+    const client = open({ token });
+    let refusedAtMs = 0;
+    server.postSteps.push(() => {
+      refusedAtMs = performance.now();
+      return overTokenLimit();
+    });
+    await client.publish(TOPIC, 1);
+    const publishes = range(60).map((n) => client.publish(`lisbon/paced/${n}`, n));
+    deepEqual(await outcomes(publishes), Array(60).fill(1));
+    ok(performance.now() - refusedAtMs >= 6_000, '61 events take 6.1 s of the limit');
+  },
+
   async "an event that a token's limit keeps out says so"({ server, open }) {
     server.afterPostSteps = () =>
       refusal(429, { error: 'overloaded', limit: 'token' }, { 'retry-after': '120' });

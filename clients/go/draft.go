@@ -25,10 +25,11 @@ type resetData struct{}
 // A draft is an event that is not yet acknowledged.
 type draft struct {
 	publishOptions
-	topic    string
-	content  []byte // What every attempt sends.
-	result   *Result
-	deadline time.Time
+	topic     string
+	content   []byte // What every attempt sends.
+	dataBytes int    // What counts against a token's bytes_per_s.
+	result    *Result
+	deadline  time.Time
 	// It has a seq, and is no reset, which could skip to that over later events.
 	hasOnePlace bool
 	// An attempt may have been stored, so no later refusal can show that it was not.
@@ -49,11 +50,12 @@ func newDraft(topic string, data any, options []PublishOption, result *Result) (
 	if _, isReset := data.(resetData); isReset {
 		content = append(content, `,"reset":true`...)
 	} else {
+		head := append(content, `,"data":`...)
 		var err error
-		if content, err = appendJSON(append(content, `,"data":`...), data); err != nil {
+		if content, err = appendJSON(head, data); err != nil {
 			return nil, fmt.Errorf("lantern: %s: %w", topic, err)
 		}
-		d.hasOnePlace = d.hasSeq
+		d.dataBytes, d.hasOnePlace = len(content)-len(head), d.hasSeq
 	}
 	if d.content = append(content, '}'); len(d.content) >= requestMaxBytes {
 		return nil, errorf(ErrTooLarge, "%s: data is over 256 KiB", topic)

@@ -58,6 +58,15 @@ func (r reply) failureOf(index int) *Error {
 	return r.each[index].Error
 }
 
+// forEach turns the failure of a whole request into one for each of its events.
+func (r reply) forEach(count int) reply {
+	each := make([]outcome, count)
+	for i := range each {
+		each[i].Error = r.whole
+	}
+	return reply{each: each, retryAfter: r.retryAfter}
+}
+
 // readReply believes only a well-formed answer. Any other, such as a proxy's 502, proves nothing.
 func readReply(a answer, count int) reply {
 	r := reply{retryAfter: a.retryAfter()}

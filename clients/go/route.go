@@ -2,6 +2,7 @@ package lantern
 
 import (
 	"cmp"
+	"math"
 	"regexp"
 	"strings"
 	"sync"
@@ -51,6 +52,20 @@ func (r *route) requestLimit() (events, bytes int) {
 	defer r.mu.Unlock()
 	bytes = min(int(r.roomBytes), cmp.Or(r.limits.BytesPerSecond, requestMaxBytes))
 	return cmp.Or(r.limits.EventsPerSecond, requestMaxEvents), bytes
+}
+
+// cost is how long the token's limits take to allow these.
+func (r *route) cost(drafts []*draft) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	bytes := 0
+	for _, d := range drafts {
+		bytes += d.dataBytes
+	}
+	timeFor := func(amount, perSecond int) time.Duration {
+		return time.Duration(amount) * time.Second / time.Duration(cmp.Or(perSecond, math.MaxInt))
+	}
+	return max(timeFor(len(drafts), r.limits.EventsPerSecond), timeFor(bytes, r.limits.BytesPerSecond))
 }
 
 // next returns where to send, or the refusal that still stands.

@@ -27,12 +27,14 @@ type sender struct {
 	tokens    *tokens
 	transport *http.Transport
 	windows   arrivalWindows
+	pace      pace
 }
 
 func newSender(tokens *tokens, config *tls.Config) *sender {
 	return &sender{
 		tokens:  tokens,
 		windows: arrivalWindows{readings: map[string][]clockReading{}},
+		pace:    pace{byURL: map[string]account{}},
 		transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
@@ -49,8 +51,18 @@ func (s *sender) send(route *route, drafts []*draft) reply {
 	if r.whole != nil {
 		return r
 	}
+	if cost := route.cost(drafts); cost <= tokenBurst {
+		time.Sleep(s.pace.wait(url, cost, time.Now()))
+	}
 	if r = s.publish(route, url, drafts); r.is(ErrUnauthorized) && s.tokens.renewable() {
 		r = s.publish(route, url, drafts)
+	}
+	if r.whole != nil && r.whole.Limit == "token" {
+		// The refusal of a request that alone is over the limit says nothing about other topics.
+		if route.cost(drafts) > tokenBurst {
+			return r.forEach(len(drafts))
+		}
+		s.pace.refused(url, time.Now())
 	}
 	route.learn(url, r, len(drafts))
 	return r

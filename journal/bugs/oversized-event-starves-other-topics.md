@@ -15,4 +15,4 @@ Of 300 tiny events, 120 failed with `overloaded` in one run, and 32 in the other
 
 **Test.** In `clients/conformance/particular.test.ts`, "events that never fit the token's limit hold up no other topic".
 
-Python, Java and Go have like code. But each passed that test in its one run, so only TypeScript plays it.
+**A wrong guess** was that Python, Java and Go were spared, since each passed that test in its one run. Another model then had 17 to 146 of 300 tiny events fail in each of them, on a real replica. They now have the same fix. All four play "an event that never fits its token's limit holds up no other topic" in `publishing.ts`, which failed in those three before.

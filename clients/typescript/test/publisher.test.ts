@@ -231,6 +231,29 @@ test('stores a batch that its uplink can carry in half the timeout', {
   deepEqual(await result, range(4));
 });
 
+test("a load within its token's limit is soon prompt again after a burst", async (t) => {
+  const claims = btoa(JSON.stringify({ lantern: { limits: { events_per_s: 100 } } }));
+  const { publisher, home, pass } = scene(t, { token: `e30.${claims}.c2ln` });
+  let paidAtMs = 0;
+  home.answer = (call) => {
+    const aheadMs = Math.max(0, paidAtMs - call.atMs) + 10 * call.drafts.length;
+    const refusal = { error: 'overloaded', limit: 'token', message: '' };
+    if (aheadMs > 1_000) {
+      return Response.json(refusal, { status: 429, headers: { 'retry-after': '1' } });
+    }
+    paidAtMs = call.atMs + aheadMs;
+    return home.store(call);
+  };
+  let [sent, stored] = [0, 0];
+  for (const step of range(400)) {
+    for (const _ of range(step === 10 ? 308 : 8)) {
+      publisher.publish(`lisbon/${sent++ % 50}`, 1).then(() => stored++);
+    }
+    await pass(100);
+  }
+  equal(stored, sent);
+});
+
 test('a home that is down drives no other off its replica', async (t) => {
   const { publisher, home, pass } = scene(t);
   home.answer = (call) =>

@@ -15,6 +15,7 @@ BATCH_MAX_BYTES = 1_000_000
 RESET = object()
 """Stands in for the data of a reset."""
 
+_DATA = b',"data":'
 _OVERHEAD_BYTES = 256
 """What an event costs beyond its text, so that the memory limit also holds for tiny ones."""
 _ARRIVES_LATE_S = 4
@@ -71,6 +72,12 @@ class Draft:
         """An attempt may have been stored, so no later refusal can show that it was not."""
         self.lands_by = 0.0
         """Until when such an attempt may still be stored."""
+
+    @property
+    def data_bytes(self) -> int:
+        """What counts against a token's `bytes_per_s`. No name or string before it can match."""
+        at = self.content.find(_DATA)
+        return 0 if at < 0 else len(self.content) - at - len(_DATA) - 1
 
     def allow(self, timeout: float) -> None:
         """Starts its time, or starts it again while it has yet to be handed over."""

@@ -5,7 +5,7 @@ import re
 from collections.abc import Sequence
 
 from ._addresses import Addresses
-from ._drafts import BATCH_MAX_BYTES
+from ._drafts import BATCH_MAX_BYTES, Draft
 from ._replies import Failure, Reply
 from ._tokens import rate_limit
 
@@ -84,6 +84,12 @@ class Route:
         """Events and bytes. A replica takes at most a second's worth of a token's limits."""
         room_bytes = min(self.room_bytes, rate_limit(self.token, "bytes_per_s"))
         return rate_limit(self.token, "events_per_s"), room_bytes
+
+    def cost(self, drafts: Sequence[Draft]) -> float:
+        """How many seconds the token's limits take to allow these."""
+        per_s = rate_limit(self.token, "bytes_per_s")
+        for_bytes = sum(draft.data_bytes for draft in drafts) / per_s if per_s < math.inf else 0
+        return max(len(drafts) / rate_limit(self.token, "events_per_s"), for_bytes)
 
     def pause(self, reply: Reply, now: float) -> None:
         """An overloaded home's wait holds for later events too, or giving up would defeat it."""

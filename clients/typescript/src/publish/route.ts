@@ -1,6 +1,6 @@
 import type { Addresses } from '../addresses.ts';
 import type { Limits } from '../tokens.ts';
-import { BATCH_MAX_BYTES, type Failure, type Reply } from './backlog.ts';
+import { BATCH_MAX_BYTES, type Failure, type Pending, type Reply } from './backlog.ts';
 import { RetryBudget } from './budget.ts';
 import type { HeldSeal } from './seal.ts';
 
@@ -38,6 +38,15 @@ export class Route {
   standingRefusal(nowMs: number): Reply | undefined {
     if (!this.#pause || nowMs >= this.#pause.untilMs) return undefined;
     return { results: this.#pause.refusal, retryAfterMs: this.#pause.untilMs - nowMs };
+  }
+
+  /** How long the token's limits take to allow these. */
+  costMs(events: readonly Pending[]): number {
+    const bytes = events.reduce((sum, { dataBytes }) => sum + dataBytes, 0);
+    const { events_per_s, bytes_per_s } = this.limits;
+    return (
+      1000 * Math.max(events.length / (events_per_s || Infinity), bytes / (bytes_per_s || Infinity))
+    );
   }
 
   timeoutMs(bytes: number): number {

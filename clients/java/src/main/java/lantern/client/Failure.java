@@ -48,7 +48,11 @@ record Failure(
 
   /** Each process counts a token's limit for itself, so moving on would multiply the limit. */
   boolean movesOn() {
-    return !"token".equals(limit) && (passing() || concernsAddress());
+    return !isOfTokensLimit() && (passing() || concernsAddress());
+  }
+
+  boolean isOfTokensLimit() {
+    return "token".equals(limit);
   }
 
   boolean is(String code) {

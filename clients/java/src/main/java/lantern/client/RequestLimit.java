@@ -5,14 +5,13 @@ import java.util.Base64;
 
 /** The most that one request may hold. */
 record RequestLimit(int events, int bytes) {
-  static final RequestLimit USUAL =
-      new RequestLimit(PendingEvents.BATCH_MAX_EVENTS, PendingEvents.BATCH_MAX_BYTES);
+  static final RequestLimit NONE = new RequestLimit(Integer.MAX_VALUE, Integer.MAX_VALUE);
 
   /** A replica never takes more than a second's worth of a token's limits at once. */
   static RequestLimit ofToken(String jwt) {
     var parts = jwt.split("\\.");
-    if (parts.length < 2) return USUAL;
-    var limit = USUAL;
+    if (parts.length < 2) return NONE;
+    var limit = NONE;
     try (var claims = Wire.JSON.createParser(Base64.getUrlDecoder().decode(parts[1]))) {
       for (var token = claims.nextToken(); token != null; token = claims.nextToken()) {
         if (!token.isNumeric()) continue;
@@ -23,7 +22,7 @@ record RequestLimit(int events, int bytes) {
       }
       return limit;
     } catch (IOException | IllegalArgumentException e) {
-      return USUAL; // The replica says what is wrong with the token.
+      return NONE; // The replica says what is wrong with the token.
     }
   }
 

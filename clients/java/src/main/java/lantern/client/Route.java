@@ -34,7 +34,7 @@ final class Route {
   final List<URI> replicas;
 
   /** What the last token allowed. */
-  volatile RequestLimit tokenLimit = RequestLimit.USUAL;
+  volatile RequestLimit tokenLimit = RequestLimit.NONE;
 
   private @Nullable Pause pause;
   private int replica;
@@ -51,7 +51,15 @@ final class Route {
   }
 
   synchronized RequestLimit requestLimit() {
-    return tokenLimit.within(Integer.MAX_VALUE, windowBytes);
+    return tokenLimit.within(PendingEvents.BATCH_MAX_EVENTS, windowBytes);
+  }
+
+  /** How long the token's limits take to allow these. */
+  double costMillis(List<Pending> events) {
+    var limit = tokenLimit;
+    if (limit.equals(RequestLimit.NONE)) return 0;
+    double bytes = events.stream().mapToInt(event -> Wire.dataBytes(event.json)).sum();
+    return 1000 * Math.max((double) events.size() / limit.events(), bytes / limit.bytes());
   }
 
   /** An overloaded home's Retry-After holds for later events too, or giving up would defeat it. */

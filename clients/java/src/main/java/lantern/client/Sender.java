@@ -12,11 +12,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -42,6 +44,7 @@ final class Sender {
   private final Endpoints endpoints;
   private final @Nullable TokenSource token;
   private final ArrivalWindows windows = new ArrivalWindows();
+  private final Map<URI, Pace> paces = new ConcurrentHashMap<>();
   private final Map<String, Route> routes = new HashMap<>();
 
   Sender(HttpClient http, Endpoints endpoints, @Nullable TokenSource token) {
@@ -60,7 +63,21 @@ final class Sender {
     var standing = route.standingRefusal(Moment.now().steadyMillis());
     if (standing.isPresent()) return standing.get();
     int index = route.replica();
-    var reply = postInTime(route, route.replicas.get(index).resolve("publish"), events);
+    var replica = route.replicas.get(index).resolve("publish");
+    var pace = paces.computeIfAbsent(replica, unused -> new Pace());
+    double costMillis = route.costMillis(events);
+    if (costMillis <= Pace.BURST_MILLIS) {
+      long waitMillis = pace.waitMillis(costMillis, Moment.now().steadyMillis());
+      if (waitMillis > 0) Thread.sleep(waitMillis);
+    }
+    var reply = postInTime(route, replica, events);
+    if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.isOfTokensLimit()) {
+      // The refusal of a request that alone is over the limit says nothing about other topics.
+      if (route.costMillis(events) > Pace.BURST_MILLIS) {
+        return new Reply.PerEvent(Collections.nCopies(events.size(), refusal), retryAfter);
+      }
+      pace.refused(Moment.now().steadyMillis());
+    }
     if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.is("overloaded")) {
       retryAfter.ifPresent(millis -> route.pause(refusal, millis, Moment.now().steadyMillis()));
     }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The JSON of {@code POST /v1/publish}, both ways. */
 final class Wire {
+  private static final byte[] DATA = ",\"data\":".getBytes(UTF_8);
+
   /** Data's field names and number lengths are the application's business, so none is refused. */
   static final JsonFactory JSON =
       JsonFactory.builder()
@@ -61,6 +64,16 @@ final class Wire {
             + "},";
     requireWholeCharacters(text);
     return text.getBytes(UTF_8);
+  }
+
+  /** What counts against a token's {@code bytes_per_s}. No string before the data can match. */
+  static int dataBytes(byte[] event) {
+    for (int end = DATA.length; end < event.length; end++) {
+      if (Arrays.equals(event, end - DATA.length, end, DATA, 0, DATA.length)) {
+        return event.length - end - "},".length();
+      }
+    }
+    return 0;
   }
 
   static byte[] request(List<Pending> events) {

@@ -293,7 +293,9 @@ class PendingEventsTest {
   }
 
   private PendingEvents.Batch take(long nowMillis) {
-    return backlog.take(at(nowMillis), RequestLimit.USUAL);
+    return backlog.take(
+        at(nowMillis),
+        new RequestLimit(PendingEvents.BATCH_MAX_EVENTS, PendingEvents.BATCH_MAX_BYTES));
   }
 
   private static Moment at(long millis) {
