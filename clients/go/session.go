@@ -112,11 +112,7 @@ func (s *session) receive(m *message) error {
 	case m.Type == "error" && m.Error != nil:
 		s.shared.onError(m.Error)
 	case m.Type == "unsubscribed":
-		s.locked(func() {
-			if s.leaving[m.Topic]--; s.leaving[m.Topic] <= 0 {
-				delete(s.leaving, m.Topic)
-			}
-		})
+		s.unsubscribed(m.Topic)
 	case m.Type == "authed":
 		s.isAccepted = true
 		if m.ExpiresInMs > 0 {
@@ -128,6 +124,22 @@ func (s *session) receive(m *message) error {
 		s.shared.statuses.hear(s, Status{m.Home, m.State, time.Duration(m.LagMs) * time.Millisecond})
 	}
 	return nil
+}
+
+// A replica tells a socket only of the homes in which that has a topic.
+func (s *session) unsubscribed(topic string) {
+	home, hasMore := homeOf(topic), false
+	s.locked(func() {
+		if s.leaving[topic]--; s.leaving[topic] <= 0 {
+			delete(s.leaving, topic)
+		}
+		for other := range s.asked {
+			hasMore = hasMore || homeOf(other) == home
+		}
+	})
+	if !hasMore {
+		s.shared.statuses.leave(s, home)
+	}
 }
 
 func (s *session) deliver(m *message) error {

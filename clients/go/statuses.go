@@ -1,6 +1,9 @@
 package lantern
 
-import "sync"
+import (
+	"maps"
+	"sync"
+)
 
 // statuses holds what each open socket last heard of each home.
 type statuses struct {
@@ -24,23 +27,36 @@ func (s *statuses) hear(from *session, status Status) {
 	s.report(status)
 }
 
-// If the socket that ended is no longer needed, the word of one that is still open stands again.
-func (s *statuses) withdraw(ended *session, isNeeded bool) {
-	news := map[string]Status{}
+// leave lets another socket's word of a home stand again.
+func (s *statuses) leave(from *session, home string) {
+	var news *Status
 	s.mu.Lock()
-	for home, own := range s.heard[ended] {
-		for _, homes := range s.heard {
-			if other, ok := homes[home]; ok && other.State != own.State {
-				news[home] = other
-			}
-		}
-		if isNeeded {
-			news[home] = Status{Home: home, State: "cut_off"}
+	own, had := s.heard[from][home]
+	delete(s.heard[from], home)
+	for _, homes := range s.heard {
+		if other, ok := homes[home]; had && ok && other.State != own.State {
+			news = &other
 		}
 	}
+	s.mu.Unlock()
+	if news != nil {
+		s.report(*news)
+	}
+}
+
+// withdraw forgets a socket that has ended. If it is still needed, its homes are cut off.
+func (s *statuses) withdraw(ended *session, isNeeded bool) {
+	s.mu.Lock()
+	homes := maps.Clone(s.heard[ended])
+	s.mu.Unlock()
+	for home := range homes {
+		if isNeeded {
+			s.report(Status{Home: home, State: "cut_off"})
+		} else {
+			s.leave(ended, home)
+		}
+	}
+	s.mu.Lock()
 	delete(s.heard, ended)
 	s.mu.Unlock()
-	for _, status := range news {
-		s.report(status)
-	}
 }

@@ -19,3 +19,20 @@ func TestTheStatusIsLiveAgainOnceAReplayingReaderHasLeft(t *testing.T) {
 		t.Errorf("heard %v, not %v", states, want)
 	}
 }
+
+func TestAlsoIfItsSocketStaysOpenForAnotherHome(t *testing.T) {
+	var last Status
+	shared := &subscriber{statuses: newStatuses(func(status Status) { last = status })}
+	second := &session{
+		conn: &connection{}, shared: shared,
+		asked: map[string]*stream{"sydney/a": nil}, leaving: map[string]int{"lisbon/a": 1},
+	}
+	shared.statuses.hear(&session{}, Status{Home: "lisbon", State: "live"})
+	shared.statuses.hear(second, Status{Home: "lisbon", State: "lagging"})
+
+	second.unsubscribed("lisbon/a")
+
+	if last.State != "live" {
+		t.Errorf("the last status is %v", last)
+	}
+}

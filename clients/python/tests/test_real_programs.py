@@ -4,7 +4,7 @@ import asyncio
 import json
 import subprocess
 import sys
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import pytest
 from lantern_client import Lantern, Publisher
@@ -30,12 +30,17 @@ async def replica(*, hangs_up=False):
         with suppress(ConnectionClosed):
             async for text in socket:
                 request = json.loads(text)
+                if request["type"] == "unsubscribe":
+                    await socket.send(json.dumps({**request, "type": "unsubscribed"}))
                 if request["type"] != "subscribe":
                     continue
                 replays = "cursor" in request
-                place = {"topic": "a/b", "epoch": "e", "seq": 0 if replays else 1, "head": 1}
+                topic = request["topic"]
+                place = {"topic": topic, "epoch": "e", "seq": 0 if replays else 1, "head": 1}
                 state = {"home": "a", "state": "lagging" if replays else "live", "lag_ms": 0}
-                frames = [{"type": "subscribed", **place}, {"type": "status", **state}]
+                frames = [{"type": "subscribed", **place}]
+                if topic == "a/b":
+                    frames.append({"type": "status", **state})
                 if replays:
                     frames.append({"type": "event", "topic": "a/b", "seq": 1, "data": 1})
                 for frame in frames:
@@ -213,15 +218,19 @@ def test_a_subscription_connects_on_a_loop_with_eager_tasks():
     assert asyncio.run(play()) == 1
 
 
-def test_the_status_is_live_again_once_a_replaying_reader_has_left():
+@pytest.mark.parametrize("other_readers", [0, 2])
+def test_the_status_is_live_again_once_a_replaying_reader_has_left(other_readers):
     async def play():
         states = asyncio.Queue()
         async with (
             replica() as url,
             Lantern(url, on_status=lambda status: states.put_nowait(status.state)) as lantern,
             lantern.subscribe("a/b"),
+            AsyncExitStack() as others,
         ):
             heard = [await states.get()]
+            for _ in range(other_readers):  # The second keeps the second socket open.
+                await others.enter_async_context(lantern.subscribe("c/d"))
             async with lantern.subscribe("a/b", cursor="0"):
                 heard.append(await states.get())
             with suppress(TimeoutError):

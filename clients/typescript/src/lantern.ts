@@ -170,8 +170,28 @@ export class Lantern {
   }
 
   #secondClient(): Lantern {
-    this.#second ??= this.#another({ onStatus: undefined });
+    this.#second ??= this.#another({
+      onStatus: (status) => {
+        if (this.#leavesToSecond(status.home)) this.#options.onStatus?.(status);
+      },
+    });
     return this.#second;
+  }
+
+  /** A replica tells a connection only of the homes in which that has a topic. */
+  #leavesToSecond(home: string): boolean {
+    return this.#second ? this.#second.#holds(home) && !this.#holds(home) : false;
+  }
+
+  #holds(home: string): boolean {
+    for (const topics of [this.#channels, this.#watches, this.#leaving, this.#rooms.byTopic]) {
+      for (const topic of topics.keys()) if (homeOf(topic) === home) return true;
+    }
+    return false;
+  }
+
+  #say(status: Status): void {
+    if (!this.#leavesToSecond(status.home)) notify(this.#options.onStatus, status);
   }
 
   #clientOf(topic: string): Lantern {
@@ -246,8 +266,7 @@ export class Lantern {
     else this.#startAfresh();
     for (const [, stream] of this.#streams()) stream.settle();
     this.#rooms.settle();
-    for (const home of lost)
-      notify(this.#options.onStatus, { home, state: 'cut_off', lagMs: null });
+    for (const home of lost) this.#say({ home, state: 'cut_off', lagMs: null });
     if (state === this.state) notify(this.#options.onState, state);
   }
 
@@ -301,10 +320,9 @@ export class Lantern {
 
   #ended(topic: string): void {
     const home = homeOf(topic);
-    for (const topics of [this.#channels, this.#watches, this.#leaving, this.#rooms.byTopic]) {
-      for (const other of topics.keys()) if (homeOf(other) === home) return;
-    }
+    if (this.#holds(home)) return;
     if (this.#homes.has(home)) this.#unwatched.add(home);
+    if (this.#second) this.#second.#tell(home);
   }
 
   /** The replica's word holds only while the lease shows that the page is keeping up with it. */
@@ -328,7 +346,7 @@ export class Lantern {
     }
     this.#rooms.settle();
     const status = this.#status(home);
-    if (status) notify(this.#options.onStatus, status);
+    if (status) this.#say(status);
   }
 
   #retryRefused(): void {

@@ -122,6 +122,24 @@ test('a topic that is also subscribed is watched over a second socket', async (t
   equal(second.closed, true);
 });
 
+test('the second socket tells of a home once the first has none of its topics', async (t) => {
+  const heard: string[] = [];
+  const { lantern, accepted, handlers } = scene(t, { onStatus: ({ state }) => heard.push(state) });
+  lantern.watch(TOPIC, { onValue() {}, onNoValue() {} });
+  const first = await accepted();
+  const subscription = lantern.subscribe(TOPIC, handlers);
+  const second = await accepted();
+  first.say(UNSUBSCRIBED, subscribed(0), LIVE);
+  second.say(watching(0), { ...LIVE, state: 'lagging', lag_ms: 2_000 });
+  equal(heard.at(-1), 'live');
+
+  subscription.close();
+  first.say(UNSUBSCRIBED);
+  equal(heard.at(-1), 'lagging');
+  second.say({ ...LIVE, state: 'cut_off', lag_ms: 9_000 });
+  equal(heard.at(-1), 'cut_off');
+});
+
 test('a watch outlasts passing refusals, and a forbidden one waits for a token', async (t) => {
   const { lantern, accepted, idle, seen, shown, widget } = watched(t);
   lantern.watch(TOPIC, widget);

@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 from websockets.asyncio.client import ClientConnection
 from websockets.exceptions import ConnectionClosed
 
-from ._addresses import backoff
+from ._addresses import backoff, home_of
 from ._errors import LanternError, refusal_of
 from ._frames import Frame, read_frame
 from ._stream import Stream
@@ -128,6 +128,8 @@ class Session:
             self._silence = -frame.get("next_bytes", 0) / _SLOWEST_BYTES_PER_S
         elif kind == "unsubscribed":
             self._leaving -= Counter([frame["topic"]])
+            if (home := home_of(frame["topic"])) not in map(home_of, self._asked):
+                self._leave_home(home)  # The replica will say no more of it here.
         elif kind == "authed":
             self.is_accepted = True
             if "expires_in_ms" in frame:
@@ -143,14 +145,19 @@ class Session:
         return None
 
     def _withdraw_statuses(self) -> None:
-        """If this socket is no longer needed, the word of one that is still open stands again."""
         del self._shared.statuses[self]
-        for home, own in self._homes.items():
-            others = [homes[home] for homes in self._shared.statuses.values() if home in homes]
+        for home in list(self._homes):
             if self._streams:
                 self._shared.on_status(Status(home, "cut_off", None))
-            elif other := next((it for it in others if it.state != own.state), None):
-                self._shared.on_status(other)
+            else:
+                self._leave_home(home)
+
+    def _leave_home(self, home: str) -> None:
+        """Another socket's word of it stands again."""
+        own = self._homes.pop(home, None)
+        others = [homes[home] for homes in self._shared.statuses.values() if home in homes]
+        if own and (other := next((it for it in others if it.state != own.state), None)):
+            self._shared.on_status(other)
 
     def _refused(self, stream: Stream, error: LanternError) -> None:
         del self._asked[stream.topic]

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** What each open socket last heard of each home. */
 final class SocketLags {
@@ -14,25 +16,25 @@ final class SocketLags {
     bySocket.computeIfAbsent(socket, key -> new HashMap<>()).put(lag.home(), lag);
   }
 
-  /**
-   * Returns what to tell the application of a socket's end. If it is no longer needed, the word of
-   * one that is still open stands again.
-   */
+  /** A socket has no topic of a home left. Returns another's word, if that now stands again. */
+  synchronized Optional<HomeLag> leave(Object socket, String home) {
+    var heard = bySocket.get(socket);
+    var own = heard == null ? null : heard.remove(home);
+    if (own == null) return Optional.empty();
+    return bySocket.values().stream()
+        .flatMap(homes -> Stream.ofNullable(homes.get(home)))
+        .filter(other -> !other.state().equals(own.state()))
+        .findFirst();
+  }
+
+  /** Returns what to tell the application of a socket's end. */
   synchronized List<HomeLag> withdraw(Object socket, boolean isNeeded) {
-    var heard = bySocket.remove(socket);
     var news = new ArrayList<HomeLag>();
-    if (heard == null) return news;
-    for (var own : heard.values()) {
-      if (isNeeded) {
-        news.add(new HomeLag(own.home(), "cut_off", OptionalLong.empty()));
-      } else {
-        bySocket.values().stream()
-            .flatMap(homes -> homes.values().stream())
-            .filter(other -> other.home().equals(own.home()) && !other.state().equals(own.state()))
-            .findFirst()
-            .ifPresent(news::add);
-      }
+    for (var home : List.copyOf(bySocket.getOrDefault(socket, Map.of()).keySet())) {
+      if (isNeeded) news.add(new HomeLag(home, "cut_off", OptionalLong.empty()));
+      else leave(socket, home).ifPresent(news::add);
     }
+    bySocket.remove(socket);
     return news;
   }
 }

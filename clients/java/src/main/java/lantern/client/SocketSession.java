@@ -137,9 +137,7 @@ final class SocketSession implements AutoCloseable {
       }
       case "ping" ->
           silenceMillis = -frame.optionalNumber("next_bytes").orElse(0) / SLOWEST_BYTES_PER_MILLI;
-      case "unsubscribed" ->
-          leaving.computeIfPresent(
-              frame.text("topic"), (topic, left) -> left > 1 ? left - 1 : null);
+      case "unsubscribed" -> unsubscribed(frame.text("topic"));
       case "authed" -> {
         isAccepted = true;
         frame.optionalNumber("expires_in_ms").ifPresent(this::renewWithin);
@@ -153,6 +151,15 @@ final class SocketSession implements AutoCloseable {
         settings.report(lag);
       }
       default -> {} // Later versions may add types.
+    }
+  }
+
+  /** A replica tells a socket only of the homes in which that has a topic. */
+  private void unsubscribed(String topic) {
+    leaving.computeIfPresent(topic, (unused, left) -> left > 1 ? left - 1 : null);
+    var home = Endpoints.homeOf(topic);
+    if (asked.keySet().stream().map(Endpoints::homeOf).noneMatch(home::equals)) {
+      settings.lags().leave(this, home).ifPresent(settings::report);
     }
   }
 
