@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import lantern.KnownBug;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.topic.Freshness.Standing;
@@ -73,6 +74,18 @@ class GatewayConfigTest implements LiveConfig.Subject {
       assertEquals(widens, servesEu(live));
       assertFalse(live.get().topology().keeps(EU, US));
     }
+  }
+
+  @Test
+  @KnownBug("gateway-misses-an-undone-order")
+  void alsoOneThatItMissedAndThatTheFileHasSinceTakenBack() {
+    String barred = BOTH + "residency: {eu: []}";
+    var live = new LiveConfig(read(barred), read(barred), US, Optional.empty());
+    atReplica = read(BOTH + "residency: {eu: [us]}");
+
+    review(live, barred);
+
+    assertTrue(servesEu(live));
   }
 
   private static LiveConfig startedAlone(String file) {
