@@ -4,6 +4,6 @@
 
 **Cause.** That fix gave a register with revocations of 0.6.0 the date of the upgrade, even if it had since lost later rows.
 
-**Fix.** It was taken back, so its bug is open again.
+**Fix.** It was taken back, and [its bug](restores-void-later-tokens.md) has another fix.
 
 **Test.** `UpgradedRevocationsTest.restoringEveryHomeRevivesNoTokenThatWasRevokedSince`. It was written afterwards, and not run on the faulty code.

@@ -1,15 +1,21 @@
 # Homes that had all gone back vouched for each other
 
-This is open.
-
 **Found by** a model that was testing [the copying of revocations](new-home-lacks-revocations.md). Every home went back to unmarked snapshots, and they got new epochs one after the other. A revoked token then worked, though 0.6.0 voids it by its date.
 
-**Cause.** A home takes over the coverage of a donor whose rollback nobody has noticed yet, and later hands it back.
+**Cause.** A home took over the coverage of a donor whose rollback nobody had noticed yet, and later handed it back.
 
-**Why it is open.** To the homes, this looks like being restored in turn with no loss, where good tokens must live on. Taking over no coverage would bring back [that bug](good-tokens-become-void.md), which needs no fault at all.
+**Fix.** Pages say since when their rows have come down through homes that made no recovery. Once no epoch from before an outage of every home is left, and one of them was ended by a restore or a witness, the coverage is withdrawn to that outage. A whole mark only rises, so it now has an edition. [The design](../../design/revoking.md#when-every-home-may-have-gone-back) has the rule.
 
-No rule can tell the two apart if the new epochs come from marks. Snapshots of every disk, taken at one moment and put back unmarked, leave the same bytes as a power cut at that moment. The same steps follow in both. The token must be void after the first, and must work after the second.
+**Options.**
 
-**Considered.** If a seal shows the rollback, the last home to learn of it could distrust every coverage that was copied since its process started. But the homes that had copied from it would still vouch for the token, and a whole mark only rises. Each mark would need to name the epochs that it rests on. That was not built.
+| Rule | Fate |
+|---|---|
+| Take over no coverage | Brings back [a bug](good-tokens-become-void.md) that needs no fault |
+| Take over none from before the donor's last recovery | One reboot of a cluster would void its tokens when it later moved to another region |
+| Withdraw if every epoch is later than the last outage | A second outage, before the last home is noticed, hides the first. So each epoch keeps its earliest proof |
 
-**Tests.** `CopiedRevocationsTest` has a marked one, and its twin after a power cut. The marked one sets `historyIsLost`, since each home goes back within its epoch and with no witness. That turns off only the judging of events.
+**Tests.** `CopiedRevocationsTest`. Three of its tests lose a revocation everywhere, and three require that other outages void nothing. The first three set `historyIsLost`, since each home goes back within its epoch and with no witness. That turns off only the judging of events.
+
+**Cost.** Two more words in a page, and two more heads after each recovery. And [good tokens are void](outage-and-restores-void-tokens.md) if the same steps follow a mere power cut.
+
+**What is left.** The token works until the last home's rollback is noticed, as in 0.6.0. By reading, it also goes on working in two cases that leave no trace: every machine was reverted with its memory, so that no home recovered, or every home was then rebuilt on empty disks before any rollback was noticed.

@@ -17,7 +17,7 @@ import lantern.base.topic.Topic;
  * @param epochs one for each lane, in order
  */
 public record HomeHistory(Region home, List<Epoch> epochs) {
-  /** Its head is a {@link TokenCoverage}, once the lane has its part of the earlier revocations. */
+  /** Its head is a {@link WholeMark}, once the lane has its part of the earlier revocations. */
   public Topic wholeMark(LaneId lane, Topology topology) {
     return Topic.hiddenIn(lane, "whole/" + name() + "/", topology);
   }

@@ -42,12 +42,22 @@ public final class Register {
     return notices.lane(topology);
   }
 
-  /**
-   * Its head is a {@link TokenCoverage}, once the register of that epoch has the earlier
-   * revocations.
-   */
+  /** Its head is a {@link WholeMark}, once that epoch's register has the earlier revocations. */
   public Topic wholeMark(Epoch epoch) {
     return Topic.hiddenIn(lane(), "register/whole/" + epoch + "/", topology);
+  }
+
+  /**
+   * The heads to raise, to record {@link RegisterPage#unbrokenSecond} and {@link
+   * RegisterPage#provenSecond}.
+   *
+   * @param recoveryTerm of the last recovery that kept the epoch, or 0
+   */
+  public Map<Topic, Long> unbrokenFrom(long second, Epoch epoch, long recoveryTerm) {
+    var marks = new LinkedHashMap<Topic, Long>();
+    marks.put(unbrokenMark(epoch, recoveryTerm), WholeMark.END_SECOND - second);
+    marks.put(provenMark(epoch), WholeMark.END_SECOND - second);
+    return marks;
   }
 
   public Extent extent(ToLongFunction<Topic> heads) {
@@ -73,7 +83,12 @@ public final class Register {
     return records;
   }
 
-  public RegisterPage page(RegisterPage.Wanted wanted, Epoch epoch, ToLongFunction<Topic> heads) {
+  /**
+   * @param recoveryTerm of the last recovery that kept the epoch, or 0. It is no lower than the
+   *     wall clock was then, in milliseconds
+   */
+  public RegisterPage page(
+      RegisterPage.Wanted wanted, Epoch epoch, long recoveryTerm, ToLongFunction<Topic> heads) {
     long last = heads.applyAsLong(notices);
     var extent = extent(heads);
     long after = Math.max(wanted.after(), extent.first == 0 ? last : extent.first - 1);
@@ -84,7 +99,23 @@ public final class Register {
         words.add(heads.applyAsLong(word(number, i)));
     }
     long mark = heads.applyAsLong(wholeMark(epoch));
-    return new RegisterPage(epoch, last, through, last - extent.rows, mark, words);
+    long unbroken =
+        Math.min(
+            Math.max(epoch.second(), recoveryTerm / 1000),
+            WholeMark.END_SECOND - heads.applyAsLong(unbrokenMark(epoch, recoveryTerm)));
+    long proven =
+        Math.min(epoch.second(), WholeMark.END_SECOND - heads.applyAsLong(provenMark(epoch)));
+    return new RegisterPage(
+        epoch, last, through, last - extent.rows, mark, unbroken, proven, words);
+  }
+
+  private Topic unbrokenMark(Epoch epoch, long recoveryTerm) {
+    return Topic.hiddenIn(
+        lane(), "register/unbroken/" + epoch + "/" + recoveryTerm + "/", topology);
+  }
+
+  private Topic provenMark(Epoch epoch) {
+    return Topic.hiddenIn(lane(), "register/proven/" + epoch + "/", topology);
   }
 
   private Topic word(long number, int index) {

@@ -19,13 +19,26 @@ import lantern.base.topic.Epoch;
  * @param through the page has every row up to this number that was asked for
  * @param unlisted how many of the home's notices have no row
  * @param mark the head of {@link Register#wholeMark}
+ * @param unbrokenSecond since then its rows have come down through homes that made no recovery. One
+ *     that recovers may have gone back to a snapshot unawares
+ * @param provenSecond the earliest that this has been in the epoch. Unless this very home has gone
+ *     back, it lacks no row from then on
  */
 public record RegisterPage(
-    Epoch epoch, long last, long through, long unlisted, long mark, List<Long> words) {
+    Epoch epoch,
+    long last,
+    long through,
+    long unlisted,
+    long mark,
+    long unbrokenSecond,
+    long provenSecond,
+    List<Long> words) {
   /** With the two highest heads, a page can be stored in one request. */
   public static final int MAX_ROWS = 512;
 
   static final int ROW_WORDS = 3;
+
+  private static final int HEADER_WORDS = 6;
 
   /** Asks for the rows that follow a number. */
   public record Wanted(long after, int maxRows) {
@@ -48,14 +61,17 @@ public record RegisterPage(
   }
 
   public static Optional<RegisterPage> in(Outcome outcome) {
-    if (!(outcome instanceof Outcome.Heads(Epoch epoch, List<Long> it)) || it.size() < 4)
+    if (!(outcome instanceof Outcome.Heads(Epoch epoch, List<Long> it)) || it.size() < HEADER_WORDS)
       return Optional.empty();
-    var words = it.subList(4, it.size());
-    return Optional.of(new RegisterPage(epoch, it.get(0), it.get(1), it.get(2), it.get(3), words));
+    var words = it.subList(HEADER_WORDS, it.size());
+    return Optional.of(
+        new RegisterPage(
+            epoch, it.get(0), it.get(1), it.get(2), it.get(3), it.get(4), it.get(5), words));
   }
 
   public Outcome asOutcome() {
-    var heads = new ArrayList<>(List.of(last, through, unlisted, mark));
+    var heads =
+        new ArrayList<>(List.of(last, through, unlisted, mark, unbrokenSecond, provenSecond));
     heads.addAll(words);
     return new Outcome.Heads(epoch, heads);
   }

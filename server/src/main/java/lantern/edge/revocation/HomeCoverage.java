@@ -8,6 +8,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.revoked.HomeHistory;
 import lantern.base.revoked.TokenCoverage;
+import lantern.base.revoked.WholeMark;
 import lantern.base.topic.Epoch;
 import lantern.edge.revocation.HeadFollowers.Followed;
 
@@ -112,7 +113,8 @@ final class HomeCoverage {
     var newest = history.epochs().stream().filter(epoch -> epoch.second() == second);
     var byDate = new TokenCoverage(second, newest.allMatch(Epoch::voidsOlderTokens));
     var copied =
-        TokenCoverage.inHead(marks.stream().mapToLong(mark -> mark.head).min().orElseThrow());
+        WholeMark.inHead(marks.stream().mapToLong(mark -> mark.head).min().orElseThrow())
+            .map(WholeMark::coverage);
     isWhole = copied.isPresent();
     coverage = copied.map(byDate::plus).orElse(byDate);
   }

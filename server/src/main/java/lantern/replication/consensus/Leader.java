@@ -21,6 +21,7 @@ import lantern.base.peer.Metronome;
 import lantern.base.seal.SealKey;
 import lantern.base.topic.Epoch;
 import lantern.replication.consensus.RaftMessage.Ack;
+import lantern.replication.history.Lineage;
 
 /**
  * Writes the lane, one entry at a time: the next is written when the last has committed. Load then
@@ -327,6 +328,11 @@ final class Leader implements Role, Appender {
         && mayWrite()
         && index.appliedThrough() == written.position()
         && index.isWhole();
+  }
+
+  @Override
+  public Lineage lineage() {
+    return group.configuration().lineage();
   }
 
   @Override

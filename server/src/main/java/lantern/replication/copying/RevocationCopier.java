@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import lantern.base.admission.PublishService;
@@ -15,16 +14,15 @@ import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
-import lantern.base.identity.TokenId;
 import lantern.base.log.Lane;
 import lantern.base.revoked.HeadRaiser;
 import lantern.base.revoked.HomeHistory;
 import lantern.base.revoked.Register;
 import lantern.base.revoked.RegisterPage;
-import lantern.base.revoked.TokenCoverage;
 import lantern.base.topic.Epoch;
-import lantern.base.topic.Topic;
+import lantern.replication.consensus.Appender;
 import lantern.replication.consensus.Leaders;
+import lantern.replication.history.Lineage;
 import lantern.replication.publish.Publishing;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +47,16 @@ public final class RevocationCopier {
   /** The work of one leader, in one history of the home. */
   private static final class Round {
     final HomeHistory history;
+    final Lineage lineage;
     final Map<Region, RegisterCopy> copies = new LinkedHashMap<>();
     long markedHead;
+    long markedUnbrokenSecond = Long.MAX_VALUE;
     boolean isMarking;
     long marksAtNanos;
 
-    Round(HomeHistory history, long nowNanos) {
+    Round(HomeHistory history, Lineage lineage, long nowNanos) {
       this.history = history;
+      this.lineage = lineage;
       this.marksAtNanos = nowNanos;
     }
   }
@@ -114,14 +115,15 @@ public final class RevocationCopier {
     if (nowNanos - reviewAtNanos < 0) return;
     reviewAtNanos = nowNanos + REVIEW_NANOS;
     var epochs = homeLanes.stream().map(lane -> lane.committed().epoch()).toList();
+    var lineage = leaders.appender(register.lane().number()).map(Appender::lineage).orElse(null);
     if (!levels.allows(FeatureLevel.RELEASE_0_7)
-        || leaders.appender(register.lane().number()).isEmpty()
+        || lineage == null
         || epochs.contains(Epoch.NONE)) {
       round = null;
       return;
     }
-    if (round == null || !round.history.epochs().equals(epochs))
-      round = new Round(new HomeHistory(home, epochs), nowNanos);
+    if (round == null || !round.history.epochs().equals(epochs) || !round.lineage.equals(lineage))
+      round = new Round(new HomeHistory(home, epochs), lineage, nowNanos);
     advance(round);
   }
 
@@ -135,40 +137,32 @@ public final class RevocationCopier {
           .advance(current.markedHead == 0 ? EAGER_POLL_NANOS : POLL_NANOS);
     }
     if (current.isMarking || nowNanos - current.marksAtNanos < 0) return;
-    coverageOf(current)
-        .filter(coverage -> coverage.asHead() > current.markedHead)
-        .ifPresent(coverage -> mark(current, coverage));
+    var ends = current.copies.values().stream().flatMap(copy -> copy.end().stream()).toList();
+    if (!hasCopiedEnough(current, ends)) return;
+    var copied = new CopiedRegisters(ends, wallMillis.getAsLong());
+    boolean hasAll = ends.size() == current.copies.size();
+    long head = (hasAll ? copied.markAfter(current.lineage) : copied.mark()).asHead();
+    if (head > current.markedHead || copied.unbrokenSecond() < current.markedUnbrokenSecond)
+      mark(current, Math.max(head, current.markedHead), copied.unbrokenSecond());
   }
 
-  /** Empty until it has copied every register, or a whole one and all that answer. */
-  private Optional<TokenCoverage> coverageOf(Round current) {
-    var ends = current.copies.values().stream().flatMap(copy -> copy.end().stream()).toList();
+  /** That is every register, or a whole one and all that answer. */
+  private boolean hasCopiedEnough(Round current, List<RegisterPage> ends) {
     boolean hasAWholeOne = ends.stream().anyMatch(page -> page.mark() > 0);
     for (var copy : current.copies.entrySet()) {
       boolean isAbsent =
           !copy.getKey().equals(home) && copy.getValue().silentNanos() > ABSENT_NANOS;
-      if (copy.getValue().end().isEmpty() && !(isAbsent && hasAWholeOne)) return Optional.empty();
+      if (copy.getValue().end().isEmpty() && !(isAbsent && hasAWholeOne)) return false;
     }
-    // Another register's earlier start makes up for no notice that could not be copied.
-    var partial = ends.stream().filter(page -> page.unlisted() > 0).toList();
-    return (partial.isEmpty() ? ends : partial)
-        .stream().map(this::coverageOf).reduce(TokenCoverage::plus);
+    return true;
   }
 
-  private TokenCoverage coverageOf(RegisterPage end) {
-    // A notice with no row is from before the upgrade, so it voids no token that is issued later.
-    long afterUnlisted = Math.ceilDiv(wallMillis.getAsLong(), 1000) + TokenId.MAX_AHEAD_SECONDS;
-    return TokenCoverage.inHead(end.mark())
-        .orElse(
-            end.unlisted() > 0
-                ? new TokenCoverage(afterUnlisted, true)
-                : TokenCoverage.of(end.epoch()));
-  }
-
-  private void mark(Round current, TokenCoverage coverage) {
-    long head = coverage.asHead();
-    var marks = new LinkedHashMap<Topic, Long>();
-    marks.put(register.wholeMark(current.history.epochs().get(register.lane().number())), head);
+  private void mark(Round current, long head, long unbrokenSecond) {
+    Epoch epoch = current.history.epochs().get(register.lane().number());
+    var marks =
+        new LinkedHashMap<>(
+            register.unbrokenFrom(unbrokenSecond, epoch, current.lineage.lastKeepingTerm()));
+    marks.put(register.wholeMark(epoch), head);
     for (var lane : homeLanes) marks.put(current.history.wholeMark(lane.id(), topology), head);
     current.isMarking = true;
     current.marksAtNanos = nowNanos + EAGER_POLL_NANOS;
@@ -182,6 +176,7 @@ public final class RevocationCopier {
           if (current.markedHead == 0)
             LOG.log(System.Logger.Level.INFO, "{0} holds the revocations of every home", home);
           current.markedHead = head;
+          current.markedUnbrokenSecond = Math.min(current.markedUnbrokenSecond, unbrokenSecond);
         });
   }
 }

@@ -65,6 +65,11 @@ public record Lineage(List<Landmark> landmarks) {
         .anyMatch(it -> it.term > afterTerm);
   }
 
+  /** The term of the last recovery that has kept the present epoch, or 0 if none has. */
+  public long lastKeepingTerm() {
+    return hasKept(end().epoch, 0) ? end().term : 0;
+  }
+
   public Lineage with(Entry entry) {
     return with(Landmark.of(entry));
   }

@@ -16,6 +16,7 @@ import lantern.base.revoked.Revocation;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
+import lantern.replication.history.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class Registrar {
   /** Makes one for each batch. */
   record Office(Register register, Levels levels) {
-    Registrar open(LaneIndex index, Epoch epoch) {
-      return new Registrar(register, levels, index, epoch);
+    Registrar open(LaneIndex index, Epoch epoch, Lineage lineage) {
+      return new Registrar(register, levels, index, epoch, lineage);
     }
   }
 
@@ -34,15 +35,18 @@ final class Registrar {
   private final Levels levels;
   private final LaneIndex index;
   private final Epoch epoch;
+  private final Lineage lineage;
 
   /** Null until the batch may have a notice. */
   private Register.@Nullable Extent extent;
 
-  private Registrar(Register register, Levels levels, LaneIndex index, Epoch epoch) {
+  private Registrar(
+      Register register, Levels levels, LaneIndex index, Epoch epoch, Lineage lineage) {
     this.register = register;
     this.levels = levels;
     this.index = index;
     this.epoch = epoch;
+    this.lineage = lineage;
   }
 
   boolean keeps(Topic topic) {
@@ -63,7 +67,8 @@ final class Registrar {
       }
       if (!levels.allows(FeatureLevel.RELEASE_0_7)) return Optional.empty();
       return RegisterPage.Wanted.in(draft)
-          .map(wanted -> register.page(wanted, epoch, index::lastSeq).asOutcome());
+          .map(wanted -> register.page(wanted, epoch, lineage.lastKeepingTerm(), index::lastSeq))
+          .map(RegisterPage::asOutcome);
     } catch (UncheckedIOException unreadable) {
       return Optional.of(Outcome.Refused.OVERLOADED);
     }

@@ -186,7 +186,7 @@ final class Sequencer {
     var proposals = places.stream().map(place -> place.item().drafts).toList();
     var index = lane.index();
     var epoch = lane.committed().epoch();
-    var registrar = office.open(index, epoch);
+    var registrar = office.open(index, epoch, appender.lineage());
     preparing =
         new Preparing(
             places,

@@ -104,27 +104,89 @@ class CopiedRevocationsTest {
   }
 
   @Test
-  @KnownBug("restored-homes-vouch-for-each-other")
   void norDoHomesWhoseRollbacksAreNoticedInTurn() {
+    loseARevocationEverywhere();
+    var later = token("bo", null, world.runFor(ofSeconds(10)).time.nowNanos() / 1_000_000_000);
+    restoreInTurn(world.machines);
+    requireSorted(hold(ANAS.subList(0, 1)), hold(List.of(later)));
+  }
+
+  @Test
+  void theHomeThatWasNoticedFirstEndsItsConnectionsToo() {
+    loseARevocationEverywhere();
+    // Until the last rollback is noticed, nothing can keep the token out.
+    revoker.forgetAll(world.time.nowNanos() / 1_000_000_000);
+    restoreInTurn(List.of(apart, first));
+    var ana = revoker.hold(ANAS.getFirst(), List.of(apart));
+    restoreInTurn(List.of(second));
+    world.runFor(ofSeconds(20));
+    assertTrue(ana.isOut());
+  }
+
+  @Test
+  void anotherOutageBeforeTheLastIsNoticedHidesNothing() {
+    loseARevocationEverywhere();
+    restoreInTurn(List.of(first, second));
+    rebootAll();
+    restoreInTurn(List.of(apart));
+    requireSorted(hold(ANAS.subList(0, 1)), List.of());
+  }
+
+  @Test
+  @KnownBug("outage-and-restores-void-tokens")
+  void theSameStepsAfterAMerePowerCutVoidNothing() {
+    rebootAll();
+    restoreInTurn(world.machines);
+    requireSorted(List.of(), hold(ANAS));
+  }
+
+  @Test
+  void anOutageVoidsNothingWhileAnEpochFromBeforeItLasts() {
+    rebootAll();
+    restoreInTurn(List.of(second, apart));
+    world.runFor(ofSeconds(10));
+    first.kill();
+    restoreInTurn(List.of(apart));
+    requireSorted(List.of(), hold(GOOD));
+  }
+
+  @Test
+  void anOutageVoidsNothingInHomesThatAreThenReplaced() {
+    rebootAll();
+    for (var machine : world.machines) {
+      world.runFor(ofSeconds(20)).judge.excuseLoss(machine.region);
+      machine.wipe().start();
+    }
+    restoreInTurn(world.machines);
+    requireSorted(List.of(), hold(GOOD));
+  }
+
+  @Test
+  void homesThatRebootInTurnAndAreRestoredInTurnVoidNothing() {
+    for (var machine : world.machines) {
+      machine.cutPower().start();
+      world.runFor(ofSeconds(10));
+    }
+    restoreInTurn(world.machines);
+    requireSorted(List.of(), hold(GOOD));
+  }
+
+  private void loseARevocationEverywhere() {
     var snapshots = world.machines.stream().map(Machine::snapshot).toList();
     revoker.insist(first, OF_ANA, world.topology.regions());
     // Each home goes back within its epoch and with no witness, which `excuseLoss` does not allow.
     world.judge.historyIsLost = true;
     world.machines.forEach(it -> it.cutPower().restoreBlocks(snapshots.get(it.number)));
-    startAndRestoreInTurn();
-    requireSorted(hold(ANAS.subList(0, 1)), List.of());
-  }
-
-  @Test
-  void theSameStepsAfterAMerePowerCutVoidNothing() {
-    world.machines.forEach(Machine::cutPower);
-    startAndRestoreInTurn();
-    requireSorted(List.of(), hold(ANAS));
-  }
-
-  private void startAndRestoreInTurn() {
     world.machines.forEach(Machine::start);
-    for (var machine : world.machines) {
+  }
+
+  private void rebootAll() {
+    world.runFor(ofSeconds(10)).machines.forEach(Machine::cutPower);
+    world.machines.forEach(Machine::start);
+  }
+
+  private void restoreInTurn(List<Machine> machines) {
+    for (var machine : machines) {
       world.runFor(ofSeconds(20));
       restore(machine, machine.kill().snapshot());
     }

@@ -79,7 +79,6 @@ class UpgradedRevocationsTest {
   }
 
   @Test
-  @KnownBug("restores-void-later-tokens")
   void restoringTheHomeThatHasThemVoidsNoLaterToken() {
     var backup = older.snapshot();
     upgrade();
