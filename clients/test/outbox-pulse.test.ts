@@ -81,3 +81,27 @@ test('a pulse fails no edit while the relays are away', async (t) => {
   }
   equal((await pool.query('select from outbox where seq > 0')).rowCount, 3);
 });
+
+test('nor one in a repeatable read, though another pulse has come since it began', async (t) => {
+  const topic = 'lisbon/pulse/repeatable';
+  const { url, pool } = await rig.addDatabase(t, 'repeatable');
+  await rig.edit(topic, 1, pool);
+  rig.startRelay(t, { url });
+  await until('it has relayed', async () => (await pool.query('table outbox')).rowCount === 0);
+
+  const session = await pool.connect();
+  try {
+    await session.query('begin isolation level repeatable read');
+    await rig.edit(topic, 1, session);
+    await pool.query('select lantern_pulse(), count(*) from boards');
+    const { rows } = await pool.query('select clock_timestamp()::text as now');
+    await session.query('select lantern_pulse()');
+    await session.query('commit');
+
+    const later = `select from public_lantern.lantern_generations
+      where starts_with(home, '/pulse') and written_at >= $1`;
+    equal((await pool.query(later, [rows[0].now])).rowCount, 1, 'its pulse counts');
+  } finally {
+    session.release();
+  }
+});

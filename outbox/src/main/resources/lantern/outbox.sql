@@ -205,7 +205,7 @@ begin
   -- The backend says with this that it still uses this database. It runs with its owner's rights, so
   -- it names its tables in full, and serves only those who may edit boards. Its row matches no home:
   -- a table of its own would stand in the way of restoring an earlier dump. No call waits for another:
-  -- each takes the first row that no open transaction holds.
+  -- each takes the first row that no open transaction holds, and that has not changed since its snapshot.
   -- Once the relays have left, as after a failover, a call that follows a recorded one fails. A pool then
   -- drops the connection that its pulse has kept alive. The calls in between still keep the pulse going.
   -- Only a call that is its whole transaction fails, so no edit is rolled back with it.
@@ -221,11 +221,13 @@ begin
       end if;
       for slot in 0..99 loop
         continue when not pg_try_advisory_xact_lock(hashtext(%2$L), slot);
-        insert into %2$s as saved (home, topic, generation, identity, stamp, run, beat, written_at)
-        values (concat('/pulse', nullif(slot, 0)), '', 0, '', '', '', 0, clock_timestamp())
-        on conflict (home) do update set written_at = excluded.written_at
-        where abs(extract(epoch from excluded.written_at - saved.written_at)) > 0.5;
-        return;
+        begin
+          insert into %2$s as saved (home, topic, generation, identity, stamp, run, beat, written_at)
+          values (concat('/pulse', nullif(slot, 0)), '', 0, '', '', '', 0, clock_timestamp())
+          on conflict (home) do update set written_at = excluded.written_at
+          where abs(extract(epoch from excluded.written_at - saved.written_at)) > 0.5;
+          return;
+        exception when serialization_failure then null; end;
       end loop;
     end $$,
     (select format('%s.boards', relnamespace::regnamespace) from pg_class where oid = 'boards'::regclass),
