@@ -8,7 +8,7 @@
 
 **Fix.** A batch's time is at least that of the batch before it. The first version forgot that time in a restart after over five quiet minutes, as a second tester showed. A replica of the home now reads it from its newest batch as it starts.
 
-**Still open,** as `since-skips-under-a-wild-clock`. The time stands still for an hour at most. With no bound, one leader whose clock is a year ahead would stop its lane's times for a year, and two leaders cannot tell whose clock is wrong. Times that 0.6.0 wrote are also left as they are.
+At first the time stood still for an hour at most, which left [a bug of its own](since-skips-under-a-wild-clock.md).
 
 **Test.** `EventTimesTest.aSearchSkipsNoEventThoughALaterLeadersClockIsBehind`, and the one after it.
 

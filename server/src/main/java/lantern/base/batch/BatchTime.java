@@ -2,7 +2,6 @@ package lantern.base.batch;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.OptionalLong;
 import lantern.base.log.Checksum;
 import lantern.base.topic.TopicEvent;
@@ -15,18 +14,7 @@ public final class BatchTime {
   /** So much of a body holds its version and its time. No body with an event is shorter. */
   public static final int OPENING_BYTES = 14;
 
-  /** One leader with a clock that is years ahead must not stop its lane's times for years. */
-  private static final long LONGEST_STANDSTILL_MILLIS = Duration.ofHours(1).toMillis();
-
   private BatchTime() {}
-
-  /** The next batch's time. It stands still while the clock is behind, since searches halve. */
-  public static long following(long previousMillis, long wallMillis) {
-    boolean isHeld =
-        wallMillis != TopicEvent.NO_TIME
-            && previousMillis - wallMillis <= LONGEST_STANDSTILL_MILLIS;
-    return isHeld ? Math.max(previousMillis, wallMillis) : wallMillis;
-  }
 
   /** Takes a heap buffer that is positioned at a body. Empty if the bytes are damaged. */
   public static OptionalLong ofOpening(ByteBuffer body) {

@@ -8,8 +8,11 @@ import lantern.base.topic.Topics.Page;
 
 /**
  * Finds the earliest cursor that still works, and whose next event is not from before a given time.
- * It reads one event for each halving and none twice, so it ends whatever happens to the topic
- * meanwhile. What it finds may have expired by then.
+ * It reads one event for each halving, so it ends whatever happens to the topic meanwhile. What it
+ * finds may have expired by then.
+ *
+ * <p>Times can fall once, but only from that of the oldest event that is left. So it first finds
+ * that event, and halves by time only if that is too early.
  */
 public final class HistorySearch {
   /**
@@ -30,9 +33,15 @@ public final class HistorySearch {
   private final long headSeq;
   private final long sinceMillis;
   private final Executor thread;
-  private final OldestSearch halving;
   private final CompletableFuture<Optional<Found>> result = new CompletableFuture<>();
+  private OldestSearch halving;
   private boolean isTruncated;
+
+  /** The oldest event that is left has been found too early, so events before a later one are. */
+  private boolean isPastOldest;
+
+  /** Of the earliest event that has been read. */
+  private boolean isEarliestTooEarly;
 
   private HistorySearch(
       Topics topics, Topics.Read read, long headSeq, long sinceMillis, Executor thread) {
@@ -81,22 +90,31 @@ public final class HistorySearch {
   }
 
   private void take(long seq, Finding finding) {
-    switch (finding) {
-      case WANTED -> {
-        if (seq == read.after().seq()) end(seq);
-        else narrow(halving.afterGood(seq));
-      }
-      case TOO_EARLY, LOST -> {
-        isTruncated = finding == Finding.LOST;
-        narrow(halving.afterLost(seq));
-      }
-      case UNKNOWN -> result.complete(Optional.empty());
+    if (finding == Finding.UNKNOWN) {
+      result.complete(Optional.empty());
+    } else if (finding == Finding.LOST || (isPastOldest && finding == Finding.TOO_EARLY)) {
+      isTruncated = finding == Finding.LOST;
+      narrow(halving.afterLost(seq));
+    } else {
+      isEarliestTooEarly = finding == Finding.TOO_EARLY;
+      if (seq == read.after().seq()) arrive(seq);
+      else narrow(halving.afterGood(seq));
     }
   }
 
   private void narrow(long next) {
-    if (halving.isOver()) end(next);
+    if (halving.isOver()) arrive(next);
     else look(next);
+  }
+
+  private void arrive(long seq) {
+    if (isPastOldest || !isEarliestTooEarly) {
+      end(seq);
+      return;
+    }
+    isPastOldest = true;
+    halving = new OldestSearch(headSeq);
+    take(seq, Finding.TOO_EARLY);
   }
 
   private void end(long seq) {

@@ -76,7 +76,7 @@ record FoundIndex(History history, long checkpointedThrough) {
         && !entries.isEmpty()) {
       for (var entry : entries) {
         if (Applier.batchIn(entry) instanceof Batch batch)
-          history.recallBatchAt(batch.timeMillis());
+          history.batchTimes.standAt(batch.timeMillis(), entry.position());
       }
       next += entries.size();
     }

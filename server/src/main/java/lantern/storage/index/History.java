@@ -79,7 +79,8 @@ final class History implements AutoCloseable {
   private volatile long appliedThrough;
   private volatile Entry last = Entry.NONE;
   private volatile long postingsApplied;
-  private volatile long lastBatchMillis;
+
+  final BatchTimes batchTimes = new BatchTimes();
 
   /** The last applied entry that the taps have heard of. */
   volatile long shownThrough;
@@ -151,7 +152,7 @@ final class History implements AutoCloseable {
       return false;
     }
     if (batch != null) heads.kept.apply(batch, entry.clockMillis());
-    if (batch != null) lastBatchMillis = batch.timeMillis();
+    batchTimes.apply(entry, batch);
     expected.removeIf(mark -> mark.position() == entry.position());
     if (keys != null) keys.advanceTo(entry.clockMillis());
     if (batch != null && keys != null) keys.rememberAll(batch.keys());
@@ -185,16 +186,6 @@ final class History implements AutoCloseable {
   /** How far the log that ends with this entry is known to have expired. */
   long expiredThrough(Entry newest) {
     return Math.max(newest.expiredThrough(), heardExpiry.throughPositionIn(newest));
-  }
-
-  /** Call it before any entry is applied. */
-  void recallBatchAt(long millis) {
-    lastBatchMillis = millis;
-  }
-
-  /** The time of the newest batch that has been applied, or 0. */
-  long lastBatchMillis() {
-    return lastBatchMillis;
   }
 
   long postingsApplied() {

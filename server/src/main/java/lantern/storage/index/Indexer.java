@@ -13,7 +13,6 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import lantern.base.batch.BatchTime;
 import lantern.base.batch.Packer;
 import lantern.base.batch.TopicDigest;
 import lantern.base.batch.Unpacker;
@@ -375,7 +374,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   public byte[] encode(List<Numbered> events) {
     if (packer == null) packer = new Packer(shared.background, shared.dictionaryReachBytes);
     if (lender != null) lender.lendTo(packer, history.last());
-    long timeMillis = BatchTime.following(history.lastBatchMillis(), batchClock.getAsLong());
+    long timeMillis = history.batchTimes.next(history.last(), batchClock.getAsLong());
     byte[] body = packer.pack(events, applier.dictionary(), history.last(), timeMillis);
     applier.expect(body, events);
     return body;

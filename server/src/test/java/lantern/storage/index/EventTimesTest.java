@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import lantern.KnownBug;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class EventTimesTest {
   private static final Topic BOARD = IndexRig.topic("board");
+  private static final long NEXT_YEAR_MILLIS = Duration.ofDays(365).toMillis();
 
   @AutoClose private final IndexRig rig;
 
@@ -63,9 +63,49 @@ class EventTimesTest {
   }
 
   @Test
-  @KnownBug("since-skips-under-a-wild-clock")
   void howeverFar() {
     assertASearchSkipsNothingAcross(Duration.ofHours(2), 0);
+  }
+
+  @Test
+  void howeverFarAndAfterARestart() {
+    assertASearchSkipsNothingAcross(Duration.ofDays(365), 9);
+  }
+
+  @Test
+  void aWildClockStopsTheTimeOnlyUntilItsEventsHaveExpired() {
+    publishAt(NEXT_YEAR_MILLIS);
+    publishAt(10);
+    assertEquals(NEXT_YEAR_MILLIS, timeOf(2));
+
+    rig.expireAll();
+    publishAt(20);
+
+    assertEquals(20, timeOf(3));
+  }
+
+  @Test
+  void aSearchSkipsNoEventAcrossThatFall() {
+    for (int seq = 1; seq <= 4; seq++) publishAt(seq);
+    publishAt(NEXT_YEAR_MILLIS);
+    rig.expiredThrough = rig.log.committedThrough();
+    for (int seq = 6; seq <= 8; seq++) publishAt(seq);
+    rig.noOpAfter(Duration.ofMinutes(2));
+    for (int seq = 9; seq <= 40; seq++) publishAt(seq);
+    assertEquals(List.of(NEXT_YEAR_MILLIS, 9L), List.of(timeOf(8), timeOf(9)));
+
+    for (long since : new long[] {1, 30, 41, NEXT_YEAR_MILLIS}) {
+      assertEquals(
+          Optional.of(new HistorySearch.Found(5, true)),
+          HistorySearch.find(rig.topics(), fromTheFirst(), 40, since, Thread::startVirtualThread)
+              .join(),
+          "since " + since);
+    }
+  }
+
+  private long timeOf(long seq) {
+    var read = fromTheFirst().afterSeq(seq - 1).wantingTimes();
+    return ((Topics.Page.Events) rig.ask(read).join()).events().getFirst().timeMillis();
   }
 
   private void assertASearchSkipsNothingAcross(Duration setback, int quietMinutes) {
