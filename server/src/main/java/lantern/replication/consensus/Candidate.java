@@ -187,14 +187,14 @@ final class Candidate implements Role {
   }
 
   /**
-   * A backup may be from before its home grew. So each replica that has lost its log too votes, as
-   * in a new region, unless it was removed. Too few of the old voters count to go on by themselves.
+   * A backup may be from before its home grew, or grew again. So each replica that has lost its log
+   * too votes, as in a new region. Too few of the old voters count to go on by themselves.
    */
   private Configuration withLostVoters() {
     var configuration = group.configuration();
     if (!areMostSuspect()) return configuration;
     for (var id : granted.keySet()) {
-      if (group.mayBeAddedUnseen(id) && isSuspect(id))
+      if (!configuration.has(id) && isSuspect(id))
         configuration = configuration.with(id, Voter.VACANT);
     }
     return configuration;

@@ -228,6 +228,22 @@ class SharedFlawTest {
     var backup = first.snapshot();
     grow();
 
+    assertAcknowledgesNothingAloneOn(backup);
+  }
+
+  @Test
+  void norDoesOneFromWhenItHadShrunk() {
+    begin(3);
+    home.subList(1, 3).forEach(this::removeVoter);
+    write(10);
+    var backup = home.getFirst().snapshot();
+    home.forEach(this::addVoter);
+
+    assertAcknowledgesNothingAloneOn(backup);
+  }
+
+  private void assertAcknowledgesNothingAloneOn(Machine.Snapshot backup) {
+    var first = home.getFirst();
     world.judge.excuseLoss(first.region);
     home.forEach(Machine::wipe);
     first.restore(backup);
@@ -274,6 +290,17 @@ class SharedFlawTest {
           home.forEach(it -> it.process.change(new Change.Add(newcomer.id)));
           return world.group(newcomer, lane).confirmed();
         });
+  }
+
+  private void removeVoter(Machine leaving) {
+    var lane = world.topology.lanes().getFirst();
+    world.runUntil(
+        "it is removed",
+        () -> {
+          home.forEach(it -> it.process.change(new Change.Remove(leaving.id)));
+          return !world.group(home.getFirst(), lane).voters().contains(leaving.id);
+        });
+    world.runFor(ofSeconds(2));
   }
 
   /** Deletes the segments that the newest checkpoint covers, though they have not all expired. */

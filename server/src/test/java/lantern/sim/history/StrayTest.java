@@ -237,8 +237,13 @@ class StrayTest {
     store(gateway);
 
     world.runFor(ofSeconds(1)).machines.forEach(Machine::wipe);
-    stray.restore(backup);
-    home.forEach(Machine::start);
+    stray.restore(backup).start();
+    // Had they taken part in the recovery, they would vote.
+    var vouch = new Change.Vouch(rest.stream().map(it -> it.id).toList(), true);
+    world.runFor(ofSeconds(3));
+    stray.process.change(vouch);
+    store(stray);
+    rest.forEach(Machine::start);
 
     store(gateway);
     assertEquals(List.of(stray.id), world.group(stray, topic.lane(world.topology)).voters());
