@@ -48,11 +48,11 @@ describe('several libraries', { concurrency: 4 }, () => {
 
   for (const library of named('typescript', 'python', 'java', 'go')) {
     const ofKeep = `${library.name}: an event whose keep is not ready fails no other topic`;
-    test(ofKeep, bug('kept-event-fails-other-topics'), async (t) => {
+    test(ofKeep, async (t) => {
       const { server, client } = await open(t, library, { timeout_ms: 5_000 });
       // As a replica answers until the feature level has risen.
       server.afterPostSteps = (post) =>
-        server.home.store(post, () => (post.body.includes('"keep"') ? 'not_ready' : undefined));
+        server.home.store(post, (topic) => (topic === `${PROJECT}/11` ? 'not_ready' : undefined));
       server.postSteps.push(async (post) => {
         await client.sync(); // So that the rest are queued together.
         return server.afterPostSteps(post);

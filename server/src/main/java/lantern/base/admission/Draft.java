@@ -70,11 +70,9 @@ public record Draft(
     return new Draft(topic, data, key, seq, maySkip, writer, seconds);
   }
 
-  /** Or a hidden topic, or is to be kept. Processes of 0.5.0 would heed none of those. */
-  public static boolean anyNeedsNewLevel(List<Draft> drafts) {
-    for (var draft : drafts)
-      if (!draft.writer.isNone() || draft.topic.isHidden() || draft.keepSeconds > 0) return true;
-    return false;
+  /** Processes of 0.5.0 would heed neither a writer, nor a hidden topic, nor a time to keep it. */
+  public boolean needsNewLevel() {
+    return !writer.isNone() || topic.isHidden() || keepSeconds > 0;
   }
 
   /** Whether a client port could have made these of one request. */

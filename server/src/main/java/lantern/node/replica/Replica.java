@@ -2,7 +2,6 @@ package lantern.node.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.random.RandomGenerator;
 import lantern.base.admission.Draft;
 import lantern.base.admission.LevelQuestion;
 import lantern.base.admission.Outcome;
+import lantern.base.admission.SplitRequest;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.LaneId;
@@ -239,19 +239,22 @@ public final class Replica {
               : LevelQuestion.answer(levels.inForce()));
       return;
     }
-    // The leader cannot be left to ask: it, or a replica on the way to it, may be the older one.
-    if (!levels.allows(FeatureLevel.RELEASE_0_6)
-        && (Draft.anyNeedsNewLevel(drafts) || mayLeak(drafts))) {
-      answer.accept(Collections.nCopies(drafts.size(), Outcome.Refused.NOT_UPGRADED));
+    if (levels.allows(FeatureLevel.RELEASE_0_6)) {
+      publishing.publish(drafts, askedAtNanos, answer, nowNanos);
       return;
     }
-    publishing.publish(drafts, askedAtNanos, answer, nowNanos);
+    // The leader cannot be left to ask: it, or a replica on the way to it, may be the older one.
+    SplitRequest.refuseUntilUpgraded(
+        drafts,
+        draft -> draft.needsNewLevel() || mayLeak(draft),
+        answer,
+        (part, partAnswer) -> publishing.publish(part, askedAtNanos, partAnswer, nowNanos));
   }
 
   /** Two replicas of 0.5.0 would pass any home's events between them, whatever its list. */
-  private boolean mayLeak(List<Draft> drafts) {
+  private boolean mayLeak(Draft draft) {
     return levels.hasHeardOneWithout(FeatureLevel.RELEASE_0_6)
-        && drafts.stream().anyMatch(it -> topology.residency().hasList(it.topic().home()));
+        && topology.residency().hasList(draft.topic().home());
   }
 
   public void adopt(Retention.Policy retention) {

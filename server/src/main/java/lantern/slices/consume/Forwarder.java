@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
+import lantern.base.admission.SplitRequest;
 import lantern.base.fairness.FairQueue;
 import lantern.base.peer.WireReader;
 import lantern.slices.message.SliceReply;
@@ -48,15 +49,23 @@ final class Forwarder {
   void send(Contact to, long nowNanos) {
     while (!held.isEmpty() && to.isAnswering(nowNanos) && to.link.queuedBytes() < LINK_FULL_BYTES) {
       var call = held.takeNext().item();
-      if (!to.status().readsWriters() && Draft.anyNeedsNewLevel(call.drafts)) {
-        call.answerAll(Outcome.Refused.NOT_UPGRADED);
+      if (to.status().readsWriters()) {
+        send(call, to, nowNanos);
         continue;
       }
-      sent.put(++lastId, new Sent(call, to));
-      to.publishes++;
-      long askedAtNanos = to.link.toPeerNanos(call.askedAtNanos);
-      to.batcher.add(new SliceRequest.Publish(lastId, askedAtNanos, call.drafts), nowNanos);
+      SplitRequest.refuseUntilUpgraded(
+          call.drafts,
+          Draft::needsNewLevel,
+          call.caller,
+          (part, answer) -> send(new Call(part, call.askedAtNanos, answer), to, nowNanos));
     }
+  }
+
+  private void send(Call call, Contact to, long nowNanos) {
+    sent.put(++lastId, new Sent(call, to));
+    to.publishes++;
+    long askedAtNanos = to.link.toPeerNanos(call.askedAtNanos);
+    to.batcher.add(new SliceRequest.Publish(lastId, askedAtNanos, call.drafts), nowNanos);
   }
 
   void take(Contact from, SliceReply.Outcomes reply) {

@@ -123,6 +123,23 @@ class OwnersTest {
   }
 
   @Test
+  void anEventThatIsRefusedUntilThenFailsOnlyItsOwnTopic() {
+    try (var mixed = new World(Settings.of(3).withLanes(1), 1)) {
+      mixed.in(0).getLast().release = new Levels.Release(FeatureLevel.BASE, ofSeconds(1));
+      var via = mixed.settle().runFor(ofSeconds(5)).in(0).getFirst();
+      var own = mixed.topics.getFirst();
+      var other = mixed.author.draft(mixed.topics.getLast());
+      var kept = mixed.author.draft(own).keptFor(60);
+
+      var outcomes = mixed.publish(via, List.of(mixed.author.draft(own), other, kept));
+
+      assertEquals(Outcome.Refused.NOT_UPGRADED, outcomes.getFirst());
+      assertInstanceOf(Stored.class, outcomes.get(1));
+      assertEquals(Outcome.Refused.NOT_UPGRADED, outcomes.getLast());
+    }
+  }
+
+  @Test
   void anOwnerOutlivesItsEventsEveryDiskAndAPowerCut() {
     store(event(OUTBOX));
     var lane = topic.lane(world.topology);

@@ -24,12 +24,19 @@ class OlderReplicaTest {
   private final GatewayRig rig = new GatewayRig();
 
   private Outcome publishBy(Writer writer) {
-    var topic = Topic.parse("lisbon/board").orElseThrow();
-    var draft = new Draft(topic, new byte[] {'1'}, null, OptionalLong.empty()).by(writer);
+    return publish(draft("lisbon/board").by(writer)).getFirst();
+  }
+
+  private static Draft draft(String topic) {
+    var parsed = Topic.parse(topic).orElseThrow();
+    return new Draft(parsed, new byte[] {'1'}, null, OptionalLong.empty());
+  }
+
+  private List<Outcome> publish(Draft... drafts) {
     var outcomes = new ArrayList<Outcome>();
-    rig.gateway.publish(List.of(draft), rig.nowNanos, outcomes::addAll);
+    rig.gateway.publish(List.of(drafts), rig.nowNanos, outcomes::addAll);
     rig.run(100);
-    return outcomes.getFirst();
+    return outcomes;
   }
 
   @Test
@@ -43,6 +50,26 @@ class OlderReplicaTest {
   @Test
   void onlyPublishesThatNameAWriterAreRefused() {
     assertInstanceOf(Outcome.Stored.class, publishBy(Writer.named("outbox")));
+    makeTheReplicaOlder();
+
+    assertEquals(Outcome.Refused.NOT_UPGRADED, publishBy(Writer.named("outbox")));
+    assertEquals(1, rig.first.publishes);
+    assertInstanceOf(Outcome.Stored.class, publishBy(Writer.NONE));
+  }
+
+  @Test
+  void anEventThatIsToBeKeptFailsOnlyItsOwnTopic() {
+    makeTheReplicaOlder();
+    var own = draft("lisbon/total");
+
+    var outcomes = publish(own, draft("lisbon/board"), own.keptFor(60));
+
+    assertEquals(Outcome.Refused.NOT_UPGRADED, outcomes.getFirst());
+    assertInstanceOf(Outcome.Stored.class, outcomes.get(1));
+    assertEquals(Outcome.Refused.NOT_UPGRADED, outcomes.getLast());
+  }
+
+  private void makeTheReplicaOlder() {
     byte[] endOfStatus = new WireWriter().int64(0).flag(true).number(2).toBytes();
     rig.inTransit =
         frame -> {
@@ -52,9 +79,5 @@ class OlderReplicaTest {
           }
         };
     rig.run(500);
-
-    assertEquals(Outcome.Refused.NOT_UPGRADED, publishBy(Writer.named("outbox")));
-    assertEquals(1, rig.first.publishes);
-    assertInstanceOf(Outcome.Stored.class, publishBy(Writer.NONE));
   }
 }
