@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import lantern.base.admission.Outcome;
@@ -241,8 +242,8 @@ class StrayTest {
     // Had they taken part in the recovery, they would vote.
     var vouch = new Change.Vouch(rest.stream().map(it -> it.id).toList(), true);
     world.runFor(ofSeconds(3));
-    stray.process.change(vouch);
-    store(stray);
+    assertEquals(Optional.empty(), stray.process.change(vouch));
+    world.runFor(ofSeconds(5));
     rest.forEach(Machine::start);
 
     store(gateway);
