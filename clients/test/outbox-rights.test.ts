@@ -146,13 +146,17 @@ test('a relay runs no query while a stranger may create functions on its path', 
   await rig.heartbeat();
 });
 
-test('a relay goes on while the database takes no more connections', async (t) => {
+async function refuseMoreConnections(t: TestContext) {
   await query(`set local role relay; ${TABLES}`);
   const relay = rig.startRelay(t, { url: urlOf('relay') });
   await rig.heartbeat();
   t.after(() => query('alter role relay connection limit -1'));
   await query('alter role relay connection limit 0');
   await until('it is refused', () => /too many connections/.test(relay.log));
+}
+
+test('a relay goes on while the database takes no more connections', async (t) => {
+  await refuseMoreConnections(t);
   await rig.edit('lisbon/full/board');
   await soon('the row is sent', async () => !(await rig.waiting()), 5_000);
 
@@ -166,12 +170,7 @@ test('a relay goes on while the database takes no more connections', async (t) =
 test('pages that get every edit are live, though the database takes no more connections', {
   todo: 'known bug full-database-shows-lagging',
 }, async (t) => {
-  await query(`set local role relay; ${TABLES}`);
-  const relay = rig.startRelay(t, { url: urlOf('relay') });
-  await rig.heartbeat();
-  t.after(() => query('alter role relay connection limit -1'));
-  await query('alter role relay connection limit 0');
-  await until('it is refused', () => /too many connections/.test(relay.log));
+  await refuseMoreConnections(t);
   const topic = 'lisbon/still-full/board';
   await rig.edit(topic);
   await rig.heartbeat();

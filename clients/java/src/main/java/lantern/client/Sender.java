@@ -44,7 +44,7 @@ final class Sender {
   private final Endpoints endpoints;
   private final @Nullable TokenSource token;
   private final ArrivalWindows windows = new ArrivalWindows();
-  private final Map<URI, Pace> paces = new ConcurrentHashMap<>();
+  private final Map<URI, TokenPace> paces = new ConcurrentHashMap<>();
   private final Map<String, Route> routes = new HashMap<>();
 
   Sender(HttpClient http, Endpoints endpoints, @Nullable TokenSource token) {
@@ -64,16 +64,16 @@ final class Sender {
     if (standing.isPresent()) return standing.get();
     int index = route.replica();
     var replica = route.replicas.get(index).resolve("publish");
-    var pace = paces.computeIfAbsent(replica, unused -> new Pace());
+    var pace = paces.computeIfAbsent(replica, unused -> new TokenPace());
     double costMillis = route.costMillis(events);
-    if (costMillis <= Pace.BURST_MILLIS) {
+    if (costMillis <= TokenPace.BURST_MILLIS) {
       long waitMillis = pace.waitMillis(costMillis, Moment.now().steadyMillis());
       if (waitMillis > 0) Thread.sleep(waitMillis);
     }
     var reply = postInTime(route, replica, events);
     if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.isOfTokensLimit()) {
       // The refusal of a request that alone is over the limit says nothing about other topics.
-      if (route.costMillis(events) > Pace.BURST_MILLIS) {
+      if (route.costMillis(events) > TokenPace.BURST_MILLIS) {
         return new Reply.PerEvent(Collections.nCopies(events.size(), refusal), retryAfter);
       }
       pace.refused(Moment.now().steadyMillis());

@@ -180,14 +180,7 @@ class OrderedListsTest {
 
   @Test
   void aReplicaWithAnOlderOrderTeachesNothing() {
-    start(world.machines, narrow);
-    give(world.machines, wide);
-    order(wide, world.machines);
-    listed.kill();
-    give(world.machines, narrow);
-    order(narrow, world.machines);
-    home.forEach(Machine::kill);
-    abroad.kill();
+    stopAllAfterAnOrderThatOneMissed();
     files.start(listed, wide);
     world.runFor(ofSeconds(8));
     files.start(abroad, wide);
@@ -196,14 +189,7 @@ class OrderedListsTest {
 
   @Test
   void norWhenTheTwoStartBackToBack() {
-    start(world.machines, narrow);
-    give(world.machines, wide);
-    order(wide, world.machines);
-    listed.kill();
-    give(world.machines, narrow);
-    order(narrow, world.machines);
-    home.forEach(Machine::kill);
-    abroad.kill();
+    stopAllAfterAnOrderThatOneMissed();
     files.start(listed, wide);
     files.start(abroad, narrow);
     assertEquals(narrow, files.inForce(abroad).config());
@@ -368,5 +354,16 @@ class OrderedListsTest {
 
   private List<Machine> allBut(List<Machine> some) {
     return world.machines.stream().filter(it -> !some.contains(it)).toList();
+  }
+
+  private void stopAllAfterAnOrderThatOneMissed() {
+    start(world.machines, narrow);
+    give(world.machines, wide);
+    order(wide, world.machines);
+    listed.kill();
+    give(world.machines, narrow);
+    order(narrow, world.machines);
+    home.forEach(Machine::kill);
+    abroad.kill();
   }
 }

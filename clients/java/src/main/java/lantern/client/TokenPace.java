@@ -5,7 +5,7 @@ package lantern.client;
  * Refusals and their waits would leave much of the limit unused. Other addresses are not paced,
  * since each process behind one counts for itself.
  */
-final class Pace {
+final class TokenPace {
   /** A replica lets a user be this far ahead of its token's limits. */
   static final double BURST_MILLIS = 1_000;
 
