@@ -136,7 +136,7 @@ public final class ConfigFiles {
   }
 
   /**
-   * @param own what the judge of orders starts from. A neighbour's record was never in force here.
+   * @param own what the judges start from. A neighbour's record was never in force here.
    */
   private void start(Host host, Config file, ConfigRecord former, ConfigRecord own) {
     var self = Optional.of(host.id).filter(_ -> host instanceof Machine);
@@ -145,7 +145,7 @@ public final class ConfigFiles {
     lives.put(host, live);
     give(host, () -> file);
     if (host instanceof Machine machine) {
-      judge.started(machine, former, live.inForce().record());
+      judge.started(machine, own, former, live.inForce().record());
       records.put(host, former);
       store(host, live.inForce().record());
       machine.ownFile = live.get().topology();

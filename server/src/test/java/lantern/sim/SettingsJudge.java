@@ -137,20 +137,33 @@ final class SettingsJudge implements Watcher {
         0);
   }
 
-  void started(Machine machine, ConfigRecord from, ConfigRecord to) {
+  /**
+   * @param own differs from {@code from} if that is a neighbour's record, never in force here
+   */
+  void started(Machine machine, ConfigRecord own, ConfigRecord from, ConfigRecord to) {
     startedAtNanos.put(machine, world.time.nowNanos());
     copies.clear();
-    changed(machine, from, to);
+    requireNoFall(own, to);
+    holdAgainstTheLogs(machine, from, to);
+  }
+
+  void changed(Machine machine, ConfigRecord from, ConfigRecord to) {
+    requireNoFall(from, to);
+    holdAgainstTheLogs(machine, from, to);
+  }
+
+  private void requireNoFall(ConfigRecord from, ConfigRecord to) {
+    var retention = to.config().retention();
+    Judge.require(
+        !from.isKnown()
+            || retention.compareTo(from.config().retention()) >= 0
+            || orders.stream().anyMatch(it -> it.retention().compareTo(retention) <= 0),
+        "no retention that is in force falls before an order");
   }
 
   /** A record that becomes known is held against the last one that its machine knew. */
-  void changed(Machine machine, ConfigRecord from, ConfigRecord to) {
+  private void holdAgainstTheLogs(Machine machine, ConfigRecord from, ConfigRecord to) {
     if (from.isKnown()) {
-      var retention = to.config().retention();
-      Judge.require(
-          retention.compareTo(from.config().retention()) >= 0
-              || orders.stream().anyMatch(it -> it.retention().compareTo(retention) <= 0),
-          "no retention that is in force falls before an order");
       judge(machine, from.config(), to.config(), startedAtNanos.get(machine) - STALE_NANOS);
     } else if (!to.isKnown()) {
       judge(machine, from.config(), to.config(), 0);

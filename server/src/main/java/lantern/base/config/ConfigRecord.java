@@ -191,6 +191,14 @@ public record ConfigRecord(
     return new ConfigRecord(other, basis, version, narrowings, recalled);
   }
 
+  ConfigRecord with(RecalledBars other) {
+    return new ConfigRecord(config, basis, version, narrowings, other);
+  }
+
+  ConfigRecord withVersion(long other) {
+    return new ConfigRecord(config, basis, other, narrowings, recalled);
+  }
+
   ConfigRecord withTimes(Duration retention, Duration maxHold) {
     return with(
         config.with(retention, maxHold, config.lanes(), config.replicas(), config.residency()));

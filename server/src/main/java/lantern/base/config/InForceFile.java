@@ -42,10 +42,12 @@ public final class InForceFile {
   private static final String ASSUMED = "# assumed";
   private static final String UNPROVEN = "# unproven ";
   private static final String DISPUTED = "# disputed ";
+  private static final String FIRST_HAND = " first-hand";
   private static final Pattern VERSION = Pattern.compile("(?m)^# version ([0-9]{1,18})$");
   private static final Pattern LOGGED =
       Pattern.compile("(?m)^# (current|hearsay) (\\S+) ([0-9a-f]+)$");
-  private static final Pattern BARS = Pattern.compile("(?m)^# bars (\\S+) ([0-9]{1,18}) \\[(.*)]$");
+  private static final Pattern BARS =
+      Pattern.compile("(?m)^# bars (\\S+) ([0-9]{1,18}) \\[(.*)](" + FIRST_HAND + ")?$");
 
   private final Path path;
   private @Nullable ConfigRecord saved;
@@ -168,7 +170,8 @@ public final class InForceFile {
 
   private static String lineOf(Region home, RecalledBars.Bars bars) {
     var names = bars.regions().stream().map(Region::name).sorted().toList();
-    return "# bars " + home + " " + bars.orderedAt() + " " + names + "\n";
+    String source = bars.isFirstHand() ? FIRST_HAND : "";
+    return "# bars " + home + " " + bars.orderedAt() + " " + names + source + "\n";
   }
 
   private static RecalledBars barsIn(MatchResult line) {
@@ -177,7 +180,7 @@ public final class InForceFile {
             .filter(name -> !name.isEmpty())
             .map(Region::new)
             .collect(Collectors.toUnmodifiableSet());
-    var bars = new RecalledBars.Bars(Long.parseLong(line.group(2)), regions);
+    var bars = new RecalledBars.Bars(Long.parseLong(line.group(2)), regions, line.group(4) != null);
     return new RecalledBars(Map.of(new Region(line.group(1)), bars));
   }
 

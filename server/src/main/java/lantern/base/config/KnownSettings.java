@@ -233,11 +233,14 @@ final class KnownSettings {
             long barredAt = recalled.orderedAt(home);
             boolean logLacksTheOrder = settings.orderedAt() < barredAt;
             if (logLacksTheOrder && !isWanted) return false;
-            boolean isLogNew =
+            // A later order may have undone it, so no copy goes before the log has been heard.
+            boolean wouldDeleteBlindly = region.equals(own) && !settings.exist();
+            if (logLacksTheOrder && recalled.isFirstHand(home) && !wouldDeleteBlindly) return false;
+            boolean awaitsAnOrder =
                 home.equals(own)
                     ? !settings.exist() && !record.isKnown()
-                    : !wasAllowed && isRebuiltSince(barredAt, settings);
-            if (isLogNew) return false;
+                    : !wasAllowed && settings.orderedAt() <= barredAt;
+            if (awaitsAnOrder) return false;
           }
           if (!settings.exist()) return wasAllowed;
           if (home.equals(own) && of(own).regions().containsKey(region))
@@ -255,11 +258,6 @@ final class KnownSettings {
                 ? logged.apply(home).hasList() || (home.equals(own) && hasUnloggedList)
                 : had.hasList(home),
         region -> Stream.of(had, file.residency()).anyMatch(it -> it.writeOnly().contains(region)));
-  }
-
-  /** For a log that admits a region which it had barred. Only a new one needs no order for that. */
-  private static boolean isRebuiltSince(long barredAt, HomeSettings log) {
-    return log.orderedAt() <= barredAt && barredAt < log.version();
   }
 
   private boolean isOrdered(Region home) {

@@ -155,7 +155,8 @@ public final class LiveConfig implements Supplier<Config> {
     this.known = new KnownSettings(region);
     this.proposer = new SettingsProposer(region);
     known.hear(peers);
-    var record = self.isPresent() ? former.taught(region, peers) : former;
+    var read = former.with(former.recalled().fromAFolder());
+    var record = self.isPresent() ? read.taught(region, peers) : read;
     // It refused such a file while it ran, and goes on as it did then.
     var refusal = new ConfigChange(record.config(), file).movesAnIdOutside(region);
     var taken = refusal.isEmpty() ? file : file.withRecorded(record.config());
@@ -332,15 +333,11 @@ public final class LiveConfig implements Supplier<Config> {
       // good.
       Predicate<Region> isUnlogged = it -> file.in(it).isEmpty() && !log.regions().containsKey(it);
       // A rebuilt home's log may already admit a region, and then has nothing to commit either.
-      var recalled = decided.recalled().within(file.topology());
-      var ordered =
-          new ConfigRecord(
-              decided.config().without(isUnlogged),
-              decided.basis(),
-              0,
-              decided.narrowings(),
-              recalled);
-      decided = known.obeyedBy(ordered, file);
+      var recalled = decided.recalled().afterOrder(file.topology(), known::of);
+      var ordered = decided.with(decided.config().without(isUnlogged)).with(recalled);
+      var obeyed = known.obeyedBy(ordered.withVersion(0), file);
+      // The order may never commit, and must not pass for one of a later file.
+      decided = obeyed.withVersion(Math.max(obeyed.version(), decided.version()));
     }
     var voters = get().topology().replicas(region).stream().filter(subject.voters()::contains);
     var next =

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
@@ -19,19 +20,22 @@ public record RecalledBars(Map<Region, Bars> byHome) {
 
   /**
    * @param orderedAt the log's {@link HomeSettings#orderedAt} when it barred them
+   * @param isFirstHand whether only running processes have passed this on since the log showed it.
+   *     What has come from a folder may be a drill's.
    */
-  public record Bars(long orderedAt, Set<Region> regions) {
+  public record Bars(long orderedAt, Set<Region> regions, boolean isFirstHand) {
     private Bars plus(Bars other) {
       if (orderedAt != other.orderedAt) return orderedAt > other.orderedAt ? this : other;
       var both = Stream.concat(regions.stream(), other.regions.stream());
-      return new Bars(orderedAt, both.collect(toUnmodifiableSet()));
+      return new Bars(
+          orderedAt, both.collect(toUnmodifiableSet()), isFirstHand || other.isFirstHand);
     }
   }
 
   static RecalledBars in(HomeSettings log, Region home) {
     var barred = log.regions().keySet().stream().filter(it -> !log.allows(it));
     return new RecalledBars(
-        Map.of(home, new Bars(log.orderedAt(), barred.collect(toUnmodifiableSet()))));
+        Map.of(home, new Bars(log.orderedAt(), barred.collect(toUnmodifiableSet()), true)));
   }
 
   /** For each home, the later order counts. */
@@ -45,12 +49,39 @@ public record RecalledBars(Map<Region, Bars> byHome) {
   RecalledBars within(Topology inForce) {
     var left = new HashMap<Region, Bars>();
     for (var home : inForce.regions()) {
-      if (!(byHome.get(home) instanceof Bars(long orderedAt, var regions))) continue;
-      var barred = regions.stream().filter(it -> inForce.has(it) && !inForce.keeps(it, home));
-      left.put(home, new Bars(orderedAt, barred.collect(toUnmodifiableSet())));
+      if (!(byHome.get(home) instanceof Bars bars)) continue;
+      var barred = bars.regions.stream().filter(it -> inForce.has(it) && !inForce.keeps(it, home));
+      left.put(
+          home, new Bars(bars.orderedAt, barred.collect(toUnmodifiableSet()), bars.isFirstHand));
     }
     left.values().removeIf(it -> it.orderedAt == 0 && it.regions.isEmpty());
     return new RecalledBars(Map.copyOf(left));
+  }
+
+  /**
+   * What an order for that file leaves. A log that lacks the recalled order may have nothing to
+   * commit, so what is left must itself outrank what the others recall.
+   */
+  RecalledBars afterOrder(Topology file, Function<Region, HomeSettings> logs) {
+    var left = new HashMap<>(within(file).byHome);
+    left.replaceAll(
+        (home, bars) -> {
+          var log = logs.apply(home);
+          boolean overrules =
+              log.exist() && log.orderedAt() < bars.orderedAt && !bars.equals(byHome.get(home));
+          return overrules ? new Bars(bars.orderedAt + 1, bars.regions, bars.isFirstHand) : bars;
+        });
+    return new RecalledBars(Map.copyOf(left));
+  }
+
+  RecalledBars fromAFolder() {
+    var all = new HashMap<>(byHome);
+    all.replaceAll((_, bars) -> new Bars(bars.orderedAt, bars.regions, false));
+    return new RecalledBars(Map.copyOf(all));
+  }
+
+  boolean isFirstHand(Region home) {
+    return byHome.get(home) instanceof Bars it && it.isFirstHand;
   }
 
   boolean bars(Region region, Region home) {

@@ -43,7 +43,11 @@ class InForceQuestionsTest {
     var west = theirs.replica(B).region();
     var north = new Region("north");
     var bars =
-        Map.of(west, new Bars(5, Set.of(north, new Region("south"))), north, new Bars(6, Set.of()));
+        Map.of(
+            west,
+            new Bars(5, Set.of(north, new Region("south")), true),
+            north,
+            new Bars(6, Set.of(), false));
     var record = new ConfigRecord(theirs, ConfigRecord.Basis.ASSUMED, 7, 2, new RecalledBars(bars));
     var settings =
         new HomeSettings(

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
@@ -171,7 +170,6 @@ class LoggedSettingsTest {
   }
 
   @Test
-  @KnownBug("restore-applies-a-pending-widening")
   void itIsAlsoRecalledIfTheBackupsBringTheirOldFilesBack() {
     start(first);
     var narrow = first.with(nowhere);
@@ -189,10 +187,82 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void anOrderThenAdmitsThatRegionForGoodThoughOneThatRecallsTheBarMissesIt() {
+    itIsAlsoRecalledIfTheBackupsBringTheirOldFilesBack();
+    give(first);
+    var witness = world.machines.get(3);
+    var answers = files.silence(witness);
+    files.apply(first, voters);
+    world.runFor(ofSeconds(10));
+
+    answers.run();
+    world.runFor(ofSeconds(15));
+
+    assertInForce(first);
+  }
+
+  @Test
+  void aRestoreAppliesNoPendingWideningThoughEveryReplicaRestarts() {
+    start(first);
+    var narrow = first.with(nowhere);
+    var restoreHome = backUp(voters, first);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    give(first);
+    world.machines.forEach(Machine::kill);
+    world.machines.subList(3, 5).forEach(it -> files.start(it, first));
+
+    files.forgetLog(home);
+    restoreHome.run();
+
+    assertFalse(abroad.running().keeps(home));
+    files.applyUntilDone(first);
+    assertInForce(first);
+  }
+
+  @Test
+  void oneThatHasMissedAWideningHasNoCopyDeletedWhileTheHomeIsDown() {
+    start(first);
+    var record = files.record(abroad);
+    var narrow = first.with(nowhere);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    var witness = world.machines.get(3);
+    var answers = files.silence(witness);
+    give(first);
+    files.apply(first);
+    world.runFor(ofSeconds(15));
+    voters.forEach(Machine::kill);
+    abroad.kill();
+
+    answers.run();
+    files.start(abroad, first, record);
+
+    assertTrue(abroad.process.keeps(home));
+  }
+
+  @Test
+  void anOrderThatNeverCommitsShortensNoTimeUnderALaterFile() {
+    start(first);
+    var shorter = files.listing(world.machines, ofMinutes(5));
+    give(shorter);
+    files.applyUntilDone(shorter);
+    var follower = voters.stream().filter(it -> !it.equals(leaderOfFirstLane())).findFirst().get();
+    files.give(follower, () -> first);
+    world.runFor(ofSeconds(8));
+    files.apply(first, List.of(follower));
+    world.runFor(ofSeconds(10));
+
+    give(shorter);
+
+    assertEquals(first.retention(), files.inForce(follower).config().retention());
+  }
+
+  @Test
   void aDrillsOrderBarsNobodyNowOrUnderALaterFile() {
     start(first);
     var narrow = first.with(nowhere);
-    var bars = new RecalledBars.Bars(Integer.MAX_VALUE, Set.of(abroad.region));
+    var bars = new RecalledBars.Bars(Integer.MAX_VALUE, Set.of(abroad.region), true);
     var drilled =
         new ConfigRecord(
             narrow, ConfigRecord.Basis.KNOWN, 0, 0, new RecalledBars(Map.of(home, bars)));
