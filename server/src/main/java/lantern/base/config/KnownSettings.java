@@ -12,6 +12,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Residency;
 import lantern.base.config.ConfigRecord.Basis;
 import lantern.base.settings.HomeSettings;
@@ -35,9 +36,9 @@ final class KnownSettings {
 
   private final Set<Region> doubted = new HashSet<>();
   private final Map<Region, Long> highestVersions = new HashMap<>();
+  private final Set<ReplicaId> heardNeighbours = new HashSet<>();
   private List<LoggedSettings> logs = List.of();
   private long reviews;
-  private boolean hasHeardANeighbour;
 
   KnownSettings(Region own) {
     this.own = own;
@@ -55,7 +56,7 @@ final class KnownSettings {
   }
 
   void hear(List<PeerConfig> answers) {
-    hasHeardANeighbour |= answers.stream().anyMatch(it -> it.region().equals(own));
+    for (var it : answers) if (it.region().equals(own)) heardNeighbours.add(it.id());
     var words = answers.stream().flatMap(it -> it.logs().stream()).toList();
     for (var word : words) {
       if (!word.settings().equals(of(word.home()))) doubted.add(word.home());
@@ -155,12 +156,8 @@ final class KnownSettings {
             before.lanes(),
             before.replicas(),
             lists);
-    // Its own home's log says nothing of the other homes' lists, and a neighbour's record does.
-    boolean needsEveryLog =
-        record.basis() == Basis.LOST || (!hasHeardANeighbour && next.in(own).size() > 1);
     boolean hasHeardAll =
-        new SettingsDraft(own, ours, next).unlisted().isEmpty()
-            && (!needsEveryLog || believed.keySet().containsAll(next.topology().regions()));
+        new SettingsDraft(own, ours, next).unlisted().isEmpty() && knowsTheLists(record, next);
     boolean isConfirmed = of(own).exist() && (record.isKnown() || hasHeardAll);
     var held = new ConfigChange(next, file).held();
     return new ConfigRecord(
@@ -169,6 +166,23 @@ final class KnownSettings {
         isConfirmed ? obeyedVersion(record, file) : record.version(),
         record.narrowings(),
         recalled.within(held.topology()));
+  }
+
+  /**
+   * Its own home's log says nothing of the other homes' lists. A neighbour that has yet to answer
+   * may know that its file's are only pending.
+   */
+  private boolean knowsTheLists(ConfigRecord record, Config next) {
+    var regions = next.topology().regions();
+    boolean hasEveryLog = believed.keySet().containsAll(regions);
+    if (record.basis() == Basis.LOST) return hasEveryLog;
+    var neighboursHeard = next.in(own).stream().filter(it -> heardNeighbours.contains(it.id()));
+    if (neighboursHeard.count() >= next.in(own).size() - 1) return true;
+    return hasEveryLog && regions.stream().allMatch(home -> admitsAllThatTheLogDoes(next, home));
+  }
+
+  private boolean admitsAllThatTheLogDoes(Config config, Region home) {
+    return of(home).keepers().stream().allMatch(it -> config.residency().allows(it, home));
   }
 
   /** What is in force and has yet to reach the log gives way to it only on an order. */

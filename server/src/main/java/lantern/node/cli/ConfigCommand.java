@@ -50,6 +50,10 @@ final class ConfigCommand {
         System.err.println(
             "lantern: nothing was applied. Below feature level %d an order can only remove regions, so first run `lantern upgrade finish`."
                 .formatted(FeatureLevel.RELEASE_0_7.number()));
+        if (pending.stream().anyMatch(it -> it.startsWith(LiveConfig.REMOVAL))) {
+          System.err.println(
+              "lantern: a region that is down holds the level back. To remove it first, take the other pending changes out of the file for now, and run this again.");
+        }
         return 1;
       }
       pending.forEach(what -> System.out.println("Applying: " + Terminal.oneLine(what)));

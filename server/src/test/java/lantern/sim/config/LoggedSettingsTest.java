@@ -400,6 +400,23 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void twoEmptyFoldersApplyNoPendingNarrowingBeforeTheThirdAnswers() {
+    start(first);
+    var narrow = first.with(new Residency(Map.of(abroad.region, Set.of()), Set.of()));
+    give(narrow);
+    var answers = files.silence(voters.getLast());
+    for (var emptied : voters.subList(0, 2)) {
+      files.startWithNoRecord(emptied.wipe(), narrow);
+      world.runFor(ofSeconds(15));
+    }
+
+    answers.run();
+    world.runFor(ofSeconds(6));
+
+    assertInForce(first);
+  }
+
+  @Test
   void aDeadRegionCanBeRemovedSoThatAnUpgradeCanFinish() {
     startBelowTheLevel();
     abroad.kill();
