@@ -171,24 +171,14 @@ class LoggedSettingsTest {
 
   @Test
   void itIsAlsoRecalledIfTheBackupsBringTheirOldFilesBack() {
-    start(first);
-    var narrow = first.with(nowhere);
-    var restoreHome = backUp(voters, first);
-    var restoreAbroad = backUp(List.of(abroad), first);
-    give(narrow);
-    files.applyUntilDone(narrow);
-
-    files.forgetLog(home);
-    restoreHome.run();
-    restoreAbroad.run();
-    world.runFor(ofSeconds(20));
+    restoreTwoRegionsAndTheirFilesFromBeforeANarrowing();
 
     assertFalse(abroad.running().keeps(home));
   }
 
   @Test
   void anOrderThenAdmitsThatRegionForGoodThoughOneThatRecallsTheBarMissesIt() {
-    itIsAlsoRecalledIfTheBackupsBringTheirOldFilesBack();
+    restoreTwoRegionsAndTheirFilesFromBeforeANarrowing();
     give(first);
     var witness = world.machines.get(3);
     var answers = files.silence(witness);
@@ -405,10 +395,11 @@ class LoggedSettingsTest {
     var narrow = first.with(new Residency(Map.of(abroad.region, Set.of()), Set.of()));
     give(narrow);
     var answers = files.silence(voters.getLast());
-    for (var emptied : voters.subList(0, 2)) {
-      files.startWithNoRecord(emptied.wipe(), narrow);
-      world.runFor(ofSeconds(15));
-    }
+    world.judge.historyIsLost = true;
+    var emptied = voters.subList(0, 2);
+    emptied.forEach(Machine::wipe);
+    emptied.forEach(it -> files.startWithNoRecord(it, narrow));
+    world.runFor(ofSeconds(20));
 
     answers.run();
     world.runFor(ofSeconds(6));
@@ -456,6 +447,19 @@ class LoggedSettingsTest {
     files.start(early.kill(), without, ConfigRecord.lost(without, home, Set.of()));
     world.runFor(ofSeconds(15));
     assertTrue(files.inForce(early).config().topology().has(abroad.region));
+  }
+
+  private void restoreTwoRegionsAndTheirFilesFromBeforeANarrowing() {
+    start(first);
+    var narrow = first.with(nowhere);
+    var restoreHome = backUp(voters, first);
+    var restoreAbroad = backUp(List.of(abroad), first);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    files.forgetLog(home);
+    restoreHome.run();
+    restoreAbroad.run();
+    world.runFor(ofSeconds(20));
   }
 
   /** The result restores them all, and starts them on that file. */
