@@ -105,15 +105,30 @@ describe('java', { concurrency: 3, skip: named('java').length === 0 }, () => {
     match(await run('wait-in-listener', `${server.addresses[0]}`), /cannot wait/);
   });
 
+  test('a listener may wait for all of its new subscriptions, which then miss nothing', async (t) => {
+    const server = await ScriptedServer.start(t);
+    server.emit(TOPIC, 1);
+    server.afterPostSteps = (post) => {
+      for (const { topic } of post.drafts) server.emit(topic, 1);
+      return server.home.store(post);
+    };
+    equal(await run('wait-for-all-in-listener', `${server.addresses[0]}`), '1 1');
+  });
+
   test("an event is stored though the application's executor refuses a task", async (t) => {
     const server = await ScriptedServer.start(t);
     equal(await run('publish-past-a-full-pool', `${server.addresses[0]}`), '1');
   });
 
   const ofCarriers = 'callbacks that keep every carrier thread hold up no publish';
-  test(ofCarriers, bug('java-21-callbacks-deadlock-the-publisher'), async (t) => {
+  test(ofCarriers, async (t) => {
     const server = await ScriptedServer.start(t);
     equal(await run('publish-beside-pinned-callbacks', `${server.addresses[0]}`), '1');
+  });
+
+  test('nor a wait through allOf', bug('java-21-callbacks-deadlock-the-publisher'), async (t) => {
+    const server = await ScriptedServer.start(t);
+    equal(await run('wait-for-all-beside-pinned-callbacks', `${server.addresses[0]}`), '1');
   });
 
   const ofWatch = 'a watch skips the values that a slow listener has missed';

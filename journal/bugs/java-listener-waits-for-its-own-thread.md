@@ -12,4 +12,16 @@
 
 **Cost.** None.
 
-**A wrong first version** also guarded every future that depends on `started()`. A second tester showed that this refused a listener that waits for its snapshot. So a wait through `allOf` still hangs.
+**A wrong first version** also guarded every future that depends on `started()`. A second tester showed that this refused a listener that waits for its snapshot.
+
+## A wait through `allOf`
+
+That makes an ordinary future, so the wait cannot be seen, and it still hung.
+
+**Fix.** If a listener asks for `started()`, and its thread has not gone on a second later, a scout asks for the topic on a socket that has no listeners. The subscription takes the scout's place as its cursor, and has then started. Its own socket reads on from there once the listener returns, so listeners still share their thread.
+
+**Not chosen.** Failing the future after a while would also fail the `thenRun` of a listener that is only slow.
+
+**Test.** "a listener may wait for all of its new subscriptions". On a real replica, a listener waited for 200, and each then got its event.
+
+**Cost.** Such a wait takes a second, and one more socket for a moment. A `thenRun` that a slow listener has added may now run on the scout's thread, before that listener returns.

@@ -4,8 +4,10 @@ import java.nio.charset.StandardCharsets;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,7 +15,9 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import lantern.client.NoValue;
 import lantern.client.Publisher;
+import lantern.client.Receipt;
 import lantern.client.ReceivedEvent;
+import lantern.client.TopicListener;
 import lantern.client.TopicSubscriber;
 import lantern.client.TopicSubscription;
 import lantern.client.ValueListener;
@@ -28,8 +32,10 @@ final class JavaUses {
       case "watch-slowly" -> System.out.println(valuesGivenUpTo(20, args[1]));
       case "publish-trusting" -> publishTrusting(args[2], args[1]);
       case "wait-in-listener" -> System.out.println(failureOfWaiting(args[1]));
+      case "wait-for-all-in-listener" -> System.out.println(seqsAfterWaitingForAll(args[1]));
       case "publish-past-a-full-pool" -> System.out.println(seqPastARefusedTask(args[1]));
-      case "publish-beside-pinned-callbacks" -> System.out.println(seqBesidePinnedCallbacks(args[1]));
+      case "publish-beside-pinned-callbacks" -> System.out.println(seqBesidePinnedCallbacks(args[1], false));
+      case "wait-for-all-beside-pinned-callbacks" -> System.out.println(seqBesidePinnedCallbacks(args[1], true));
       default -> throw new IllegalArgumentException(args[0]);
     }
   }
@@ -56,6 +62,24 @@ final class JavaUses {
     }
   }
 
+  /** The listener publishes while its thread is still held, so only their places lead to that. */
+  private static String seqsAfterWaitingForAll(String address) throws Exception {
+    CompletableFuture.delayedExecutor(60, TimeUnit.SECONDS).execute(() -> System.exit(1));
+    try (var subscriber = TopicSubscriber.to(address).build();
+        var publisher = Publisher.to(address).build()) {
+      var seqs = new LinkedBlockingQueue<String>();
+      subscriber.subscribe(TOPIC, "0", _ -> {
+        var own = Thread.currentThread();
+        TopicListener listener = event -> seqs.add(own == Thread.currentThread() ? "" + event.seq() : "elsewhere");
+        var topics = List.of(TOPIC + 2, TOPIC + 3);
+        var starts = topics.stream().map(topic -> subscriber.subscribe(topic, null, listener).started());
+        CompletableFuture.allOf(starts.toArray(CompletableFuture[]::new)).join();
+        for (var topic : topics) publisher.publish(topic, "1").join();
+      });
+      return seqs.take() + " " + seqs.take();
+    }
+  }
+
   private static long seqPastARefusedTask(String address) throws Exception {
     var tasks = new AtomicInteger();
     Executor pool =
@@ -68,9 +92,9 @@ final class JavaUses {
   }
 
   /** A callback that spins keeps its carrier, as one that blocks in synchronized does on Java 21. */
-  private static long seqBesidePinnedCallbacks(String address) throws Exception {
+  private static long seqBesidePinnedCallbacks(String address, boolean throughAllOf) throws Exception {
     System.setProperty("jdk.virtualThreadScheduler.parallelism", "1");
-    var publisher = Publisher.to(address).build();
+    var publisher = Publisher.to(address).token(() -> "e30.e30.c2ln").build();
     var main = Thread.currentThread();
     var isPinned = new CompletableFuture<Void>();
     publisher
@@ -81,7 +105,9 @@ final class JavaUses {
               while (Thread.currentThread() != main && main.isAlive()) Thread.onSpinWait();
             });
     isPinned.get(30, TimeUnit.SECONDS);
-    return publisher.publish(TOPIC + 2, "1").get(10, TimeUnit.SECONDS).seq();
+    var receipt = publisher.publish(TOPIC + 2, "1");
+    if (throughAllOf) CompletableFuture.allOf(receipt).get(5, TimeUnit.SECONDS);
+    return receipt.thenApply(Receipt::seq).get(30, TimeUnit.SECONDS);
   }
 
   private static int valuesGivenUpTo(long lastSeq, String address) {

@@ -21,6 +21,29 @@ final class EventReader extends TopicReader {
     this.listener = listener;
   }
 
+  static EventReader scout(String topic, int last) {
+    var deaf =
+        new TopicListener() {
+          @Override
+          public void onEvent(ReceivedEvent event) {}
+
+          @Override
+          public void onError(SubscribeException error) {}
+        };
+    return new EventReader(topic, null, last, deaf);
+  }
+
+  @Override
+  EventReader newScout() {
+    return scout(topic(), last);
+  }
+
+  @Override
+  void startAt(String place) {
+    cursorOr(place);
+    super.startAt(place);
+  }
+
   @Override
   Map<String, Object> options() {
     return last > 0 ? Map.of("type", "subscribe", "last", last) : Map.of("type", "subscribe");
@@ -54,12 +77,11 @@ final class EventReader extends TopicReader {
   }
 
   private void begin(ServerFrame frame, String place) {
-    var asked = "0".equals(cursor()) ? epoch + "-0" : cursor();
     if (frame.text("type").equals("reset")) {
       var wait = Duration.ofMillis(frame.optionalNumber("wait_ms").orElse(0));
       var reset = new TopicReset(topic(), seq, place, frame.text("reason"), wait);
       deliver(place, () -> listener.onReset(reset));
-    } else if (asked == null || asked.equals(place)) {
+    } else if (place.equals("0".equals(cursor()) ? epoch + "-0" : cursorOr(place))) {
       deliver(place, () -> {});
     } else {
       throw distrust("resumed from " + place);

@@ -1,6 +1,5 @@
 package lantern.client;
 
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** An event between {@code publish} and its outcome. */
@@ -20,7 +19,7 @@ final class Pending {
   final boolean hasOnePlace;
 
   final Moment deadline;
-  final CompletableFuture<Receipt> future = new CompletableFuture<>();
+  final ReceiptFuture<Receipt> future = new ReceiptFuture<>();
 
   /** An attempt may have been stored, so no later refusal can show that it was not. */
   boolean inDoubt;

@@ -13,6 +13,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Publisher implements AutoCloseable {
   private static final int REQUESTS_PER_HOME = 4;
+  private static final ThreadFactory DAEMONS =
+      Thread.ofPlatform().daemon().name("lantern-publisher").factory();
 
   private final Sender sender;
   private final @Nullable HttpClient ownHttp;
@@ -37,7 +41,12 @@ public final class Publisher implements AutoCloseable {
   private final long timeoutMillis;
   private final long maxPendingBytes;
   private final SecureRandom random = new SecureRandom();
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService callbacks = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** These two have platform threads, since callbacks may keep every carrier of virtual ones. */
+  private final ExecutorService senders = Executors.newCachedThreadPool(DAEMONS);
+
+  private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, DAEMONS);
 
   /** A callback that closes the publisher must not wait for its own thread to end. */
   @SuppressWarnings("ThreadLocalUsage")
@@ -59,6 +68,8 @@ public final class Publisher implements AutoCloseable {
     this.sender = new Sender(http, builder.endpoints, token);
     this.timeoutMillis = builder.timeout.toMillis();
     this.maxPendingBytes = builder.maxPendingBytes;
+    timer.setKeepAliveTime(1, TimeUnit.MINUTES); // One that is never closed leaves no thread.
+    timer.allowCoreThreadTimeOut(true);
   }
 
   /** Replicas or their load balancers, in any region. All count as equal. */
@@ -187,13 +198,20 @@ public final class Publisher implements AutoCloseable {
       if (homes.isEmpty()) drained.complete(null);
     }
     drained.join();
-    threads.shutdown();
+    senders.shutdown();
+    timer.shutdownNow();
+    callbacks.shutdown();
     try {
-      if (!inCallback.get()) threads.awaitTermination(patience.toMillis(), TimeUnit.MILLISECONDS);
+      if (!inCallback.get()) callbacks.awaitTermination(patience.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     if (ownHttp != null) ownHttp.close();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void later(long millis, Runnable step) {
+    timer.schedule(step, millis, TimeUnit.MILLISECONDS);
   }
 
   private static PublishException refusal(String code, String message) {
@@ -220,7 +238,7 @@ public final class Publisher implements AutoCloseable {
       if (backlog.hasReady() && !starting && requests < REQUESTS_PER_HOME) {
         starting = true;
         requests++;
-        threads.submit(this::carry);
+        senders.submit(this::carry);
       } else if (backlog.isEmpty() && requests == 0) {
         homes.remove(name, this);
         if (closed && homes.isEmpty()) drained.complete(null);
@@ -248,21 +266,22 @@ public final class Publisher implements AutoCloseable {
                 if (!whole || settled.queues().isEmpty()) requests--;
                 return settled;
               });
-      while (!hold.queues().isEmpty()) {
-        Thread.sleep(hold.waitMillis());
-        hold = resume(hold, whole);
-      }
+      waitOut(hold, whole);
       return null;
     }
 
-    private PendingEvents.GivenUp failInTime(PendingEvents.GivenUp topic)
-        throws InterruptedException {
-      Thread.sleep(Math.max(0, topic.untilMillis() - Moment.now().steadyMillis()));
-      return step(
+    private void waitOut(PendingEvents.Hold hold, boolean keepsSlot) {
+      if (hold.queues().isEmpty()) return;
+      later(hold.waitMillis(), () -> waitOut(resume(hold, keepsSlot), keepsSlot));
+    }
+
+    private void failInTime(PendingEvents.GivenUp topic) {
+      Supplier<PendingEvents.GivenUp> failing =
           () -> {
             backlog.fail(topic);
             return topic;
-          });
+          };
+      later(topic.untilMillis() - Moment.now().steadyMillis(), () -> step(failing));
     }
 
     private PendingEvents.Hold resume(PendingEvents.Hold hold, boolean keepsSlot) {
@@ -278,7 +297,7 @@ public final class Publisher implements AutoCloseable {
     private <T> T step(Supplier<T> change) {
       synchronized (lock) {
         T result = change.get();
-        for (var topic : backlog.takeGivenUp()) threads.submit(() -> failInTime(topic));
+        for (var topic : backlog.takeGivenUp()) failInTime(topic);
         wake();
         return result;
       }
@@ -287,7 +306,8 @@ public final class Publisher implements AutoCloseable {
     /** Each future has a thread of its own, so that a callback which blocks holds up no other. */
     private void settled(Pending event, Result result) {
       pendingBytes -= event.costBytes();
-      threads.execute(
+      event.future.completeOn(
+          callbacks,
           () -> {
             inCallback.set(true);
             switch (result) {

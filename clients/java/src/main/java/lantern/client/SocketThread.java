@@ -9,7 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a socket open to some replica, and calls the listeners, for as long as it has topics. */
@@ -27,7 +30,13 @@ final class SocketThread extends Thread {
   /** Such a reason is no verdict on the token, which a stalled socket has yet to deliver. */
   private static final String NO_TOKEN = "no token was sent";
 
+  private static final long HELD_UP_MILLIS = 1_000;
+
   final List<URI> addresses;
+
+  /** Its readers are scouts, so no listener of the application's holds it up. */
+  final boolean isForScouts;
+
   private final TopicSubscriber.Settings settings;
   private final Map<String, String> seals;
 
@@ -38,17 +47,20 @@ final class SocketThread extends Thread {
   private final Map<String, TopicReader> readers = new LinkedHashMap<>();
 
   private volatile @Nullable SocketSession current;
+  private final AtomicLong ticks = new AtomicLong();
   private int failures;
   private int timeouts;
   private int refusals;
 
   SocketThread(
       TopicReader first,
+      boolean isForScouts,
       List<URI> addresses,
       TopicSubscriber.Settings settings,
       Map<String, String> seals) {
     super("lantern-subscriber");
     this.addresses = addresses;
+    this.isForScouts = isForScouts;
     this.settings = settings;
     this.seals = seals;
     readers.put(first.topic(), first);
@@ -73,6 +85,17 @@ final class SocketThread extends Thread {
     var session = current;
     if (session != null) session.wake();
     return true;
+  }
+
+  /** Runs the step on another thread, if this one has not gone on in a second from now. */
+  void ifHeldUp(Runnable step) {
+    long seen = ticks.get();
+    CompletableFuture.delayedExecutor(
+            HELD_UP_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(
+            () -> {
+              if (ticks.get() == seen) step.run();
+            });
   }
 
   List<TopicReader> openReaders() {
@@ -150,12 +173,14 @@ final class SocketThread extends Thread {
     try (session) {
       session.greet(token);
       for (var open = openReaders(); !open.isEmpty(); open = openReaders()) {
+        ticks.incrementAndGet();
         session.reconcile(open, Moment.now().steadyMillis());
         timedOut = session.serve() > allowedMillis;
         if (timedOut) throw new IOException("no answer");
       }
     } finally {
       current = null;
+      ticks.incrementAndGet();
       settings.lags().withdraw(session, !openReaders().isEmpty()).forEach(settings::report);
       if (session.isAccepted()) refusals = 0;
       if (timedOut) timeouts++;

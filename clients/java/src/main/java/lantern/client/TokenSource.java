@@ -40,11 +40,15 @@ final class TokenSource {
   String get() throws IOException, InterruptedException {
     if (!calls.tryAcquire()) throw new IOException("too many calls of the token supplier hang");
     var call = new FutureTask<>(() -> supplier.get().strip());
-    Thread.startVirtualThread(
-        () -> {
-          call.run();
-          calls.release();
-        });
+    // Not a virtual thread, for which the application may have left no carrier.
+    Thread.ofPlatform()
+        .daemon()
+        .name("lantern-token")
+        .start(
+            () -> {
+              call.run();
+              calls.release();
+            });
     try {
       return call.get(patience.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {

@@ -2,8 +2,10 @@ package lantern.client;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,10 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
   }
 
   /** The thread of its socket, once it has one. */
-  volatile @Nullable Thread feeder;
+  volatile @Nullable SocketThread feeder;
+
+  /** Has another socket find its place, once. The subscriber sets it. */
+  final AtomicReference<@Nullable Runnable> scouting = new AtomicReference<>();
 
   private final String topic;
   private final Consumer<SubscribeException> onError;
@@ -25,7 +30,7 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
   /** Held during each call of the listener. */
   private final Object calling = new Object();
 
-  private volatile @Nullable String cursor;
+  private final AtomicReference<@Nullable String> cursor;
 
   /** It is then done once that call has returned, and its cursor has moved. */
   private boolean isClosedByListener;
@@ -37,7 +42,7 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
 
   TopicReader(String topic, @Nullable String cursor, Consumer<SubscribeException> onError) {
     this.topic = topic;
-    this.cursor = cursor;
+    this.cursor = new AtomicReference<>(cursor);
     this.onError = onError;
   }
 
@@ -50,7 +55,7 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
   Map<String, Object> ask() {
     var request = new LinkedHashMap<>(options());
     request.put("topic", topic);
-    var place = cursor;
+    var place = cursor();
     if (place != null) request.put("cursor", place);
     return request;
   }
@@ -62,12 +67,48 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
 
   @Override
   public @Nullable String cursor() {
-    return cursor;
+    return cursor.get();
   }
 
   @Override
   public CompletableFuture<Void> started() {
+    var own = feeder;
+    if (own != null && own.equals(Thread.currentThread()) && !started.isDone()) {
+      own.ifHeldUp(this::sendScout);
+    }
     return new SocketFuture<>(started, () -> feeder);
+  }
+
+  /** A listener may be waiting for a future that depends on this one, and so for its own thread. */
+  private void sendScout() {
+    var send = scouting.getAndSet(null);
+    if (send != null && !started.isDone()) send.run();
+  }
+
+  /** A reader that starts where this one would, and delivers nothing. */
+  EventReader newScout() {
+    return EventReader.scout(topic, 0);
+  }
+
+  /** Its own socket goes on from the scout's place, and meets any refusal for itself. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void startWith(TopicReader scout) {
+    started.whenComplete((none, failure) -> scout.close());
+    scout.started.whenComplete(
+        (none, failure) -> {
+          var place = scout.cursor();
+          if (failure != null) started.completeExceptionally(failure);
+          else if (place != null) startAt(place);
+        });
+  }
+
+  void startAt(String place) {
+    started.complete(null);
+  }
+
+  /** Returns the cursor, which is the first place that any socket has found. */
+  String cursorOr(String place) {
+    return Objects.requireNonNullElse(cursor.compareAndExchange(null, place), place);
   }
 
   @Override
@@ -108,7 +149,7 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
       synchronized (calling) {
         if (ended.get()) return;
         call.run();
-        cursor = newCursor;
+        cursor.set(newCursor);
       }
     } catch (SubscribeException e) {
       fail(e);
@@ -128,7 +169,7 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
   }
 
   SubscribeException distrust(String what) {
-    var message = topic + ": the replica " + what + " when the cursor was " + cursor;
+    var message = topic + ": the replica " + what + " when the cursor was " + cursor();
     return new SubscribeException("protocol", message);
   }
 }

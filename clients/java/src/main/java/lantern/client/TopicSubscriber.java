@@ -121,11 +121,27 @@ public final class TopicSubscriber implements AutoCloseable {
 
   private TopicReader add(TopicReader reader) {
     check(reader.topic(), reader.cursor());
+    reader.scouting.set(() -> sendScoutFor(reader));
+    return place(reader, false);
+  }
+
+  private void sendScoutFor(TopicReader reader) {
+    var scout = reader.newScout();
+    reader.startWith(scout);
+    try {
+      place(scout, true);
+    } catch (SubscribeException e) {
+      scout.fail(e);
+    }
+  }
+
+  private TopicReader place(TopicReader reader, boolean isScout) {
     var addresses = endpoints.serving(Endpoints.homeOf(reader.topic()));
     synchronized (sockets) {
       if (closed) throw new SubscribeException("closed", "this subscriber has been closed");
       for (var socket : sockets) {
-        if (socket.addresses.equals(addresses) && socket.tryAdd(reader)) return reader;
+        boolean fits = socket.isForScouts == isScout && socket.addresses.equals(addresses);
+        if (fits && socket.tryAdd(reader)) return reader;
       }
       sockets.removeIf(socket -> socket.openReaders().isEmpty());
       if (sockets.size() == MAX_SOCKETS) {
@@ -133,7 +149,7 @@ public final class TopicSubscriber implements AutoCloseable {
         throw new SubscribeException("too_many_topics", message);
       }
       var held = seals.computeIfAbsent(addresses, key -> new ConcurrentHashMap<>());
-      sockets.add(new SocketThread(reader, addresses, settings, held));
+      sockets.add(new SocketThread(reader, isScout, addresses, settings, held));
       sockets.getLast().start();
       return reader;
     }
