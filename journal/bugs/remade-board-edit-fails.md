@@ -16,4 +16,6 @@ If the deletion fails, the commit goes on without it. Under `repeatable read` it
 
 **What is left.** The triggers run at commit, so a transaction that deletes a board and makes it again can still fail in this way, as a marked test in `outbox-known-bugs.test.ts` shows. So can any, if the functions' owner may not update and delete from `outbox`.
 
-**A fix that was taken back.** With `board_deleted` running at once, that test passed. But a model attacking it deleted a board and then that board's outbox rows, in one transaction. The second statement now took the reset's row, so the topic was never reset, and every page reloaded. A lost reset is worse than a failed transaction. "a deletion keeps its reset" in `outbox-deletions.test.ts` guards against it. A second, immediate trigger that only clears the old rows would avoid both, and was not built.
+**A fix that was taken back.** With `board_deleted` running at once, that test passed. But a model attacking it deleted a board and then that board's outbox rows, in one transaction. The second statement now took the reset's row, so the topic was never reset, and every page reloaded. A lost reset is worse than a failed transaction. "a deletion keeps its reset" in `outbox-deletions.test.ts` guards against it.
+
+**A second try,** not kept. Another trigger, which runs at once and only clears the old rows, also passed the marked test. But it holds those rows' locks from the `delete` until the commit. The run of `outbox-deletions.test.ts` then stopped for good at "a deletion commits though a relay has taken a row", where the relay's own deletion waits for them. So one long transaction could stall a relay, which is worse than a failed one.

@@ -12,6 +12,6 @@
 
 **Why the client cannot fix it.** A backend may send the reset itself, after a large change, while a cache or a standby still serves the snapshot from before. The page then gets the very same frames and snapshots, and there the board is wrong. The two tests in `follow-known-bugs.test.ts` play the same first minute, and demand opposite states. So believing the snapshot, at once or after a wait, would trade a right page that says `catching_up` for a wrong one that says `live`.
 
-A fix needs a reset that says that no backend counts it, which is a new kind of entry in the log. That was not built.
+A fix needs a reset that says that no backend counts it, which is a new kind of entry in the log. That was not built. Nor can the command stand in for it: a backend may run the same command, and an ordinary event in its place would take the same number.
 
 **Test.** A marked one in `follow-known-bugs.test.ts`.
