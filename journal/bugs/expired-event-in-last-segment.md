@@ -14,4 +14,6 @@ By the code, it ends when the region's hold does, since a snapshot then replaces
 
 A second model weighed letting a lane whose events have all expired take entries up to its next dictionary. That needs about 4 MiB for each lane, on a disk that has none. The region would also seem to be getting further, which is how the home decides whether it is absent. It was not built.
 
+**Tried.** A replica with no room dropped another home's lane once every entry in it had expired. The simulator's judge stopped the marked test there, since a lane may be dropped only if its history or its files were lost. The rule is right: a drop takes the lane's last numbers and kept values too, and a full disk cannot fetch them again. The region could then serve none of those topics, where it now serves them with their lag. It was taken back.
+
 **Test.** `ErasureTest#ofARegionWhoseDiskStaysFull`, marked as a known bug.

@@ -16,6 +16,8 @@ This bug is open.
 | Serve new entries from memory | The replica could replay only the last moments, so it would still have to send slow readers away |
 | Take the lanes from a neighbour, as a gateway does | This would be the real fix. But `ServedTopics` relies on a topic keeping its source for as long as the process runs. Moving live subscriptions there and back adds a place where an event could be skipped or repeated |
 
+**Tried.** With the rule for full disks taken out, the marked test still failed: the replica falls behind its neighbours, and the rule for lag sends away 1,000 viewers a second. `CrowdedDiskTest#aReplicaWithNoRoomSendsItsViewersToANeighbourThatHasSome` failed too. It requires the opposite of the marked test in nearly the same scene, and rightly so while a full replica has no new events to give. So no change to when viewers are sent away is a fix. Only the last option above is.
+
 Clients of [gateways](../../docs/guides/gateways.md) are not affected, since a gateway moves to another replica.
 
 **Test.** `FullDiskReadersTest`, marked as a known bug.

@@ -14,4 +14,6 @@ The `index/` of a region that has left the config file is another matter. It hol
 
 Creating a missing folder again would pass the marked test, which deletes the folder. It would do nothing for one that refuses writes. A second place for checkpoints would be a new disk format, and would fail with the first whenever the whole disk does. Neither was built.
 
-**Test.** `RecoveryTest#norShouldItKeepExpiredEvents`, marked as a known bug.
+**Tried.** A lane trimmed its expired entries with no checkpoint while its index could not be written. The events went, but after a restart the topic had no last number. Doing that only for other homes' lanes would lose nothing for good, but a replica that restarted during a cut could then not serve that home at all. It was taken back.
+
+**Test.** `RecoveryTest#norShouldItKeepExpiredEvents`, marked as a known bug. Its first version failed with a sound folder too, since a log keeps its newest expired entry. It now has a control, and also requires the numbers to outlive a restart.

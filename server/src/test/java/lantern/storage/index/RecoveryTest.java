@@ -154,9 +154,24 @@ final class RecoveryTest {
     rig.indexes.tick();
     Files.delete(rig.folder.resolve("home.0"));
 
+    assertErasesTheEventsAndKeepsTheirNumbers();
+  }
+
+  @Test
+  void asOneThatTakesWritesDoesNot() {
+    rig.indexes.tick();
+
+    assertErasesTheEventsAndKeepsTheirNumbers();
+  }
+
+  private void assertErasesTheEventsAndKeepsTheirNumbers() {
+    // A log keeps the newest entry that has expired, so the no-op entries must expire too.
+    rig.expireAll();
     rig.expireAll();
 
     assertTrue(rig.log.firstPosition() > 3);
+    rig.restart();
+    assertHead(3);
   }
 
   @Test
