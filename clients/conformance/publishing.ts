@@ -272,6 +272,25 @@ export const PUBLISHING: Cases = {
     ok(performance.now() - refusedAtMs >= 6_000, '61 events take 6.1 s of the limit');
   },
 
+  async "only what a replica counts takes from a token's pace"({ server, open }) {
+    const token = signToken('secret', 3_600, { lantern: { limits: { bytes_per_s: 100 } } });
+    const client = open({ token, timeout_ms: 40_000 });
+    server.postSteps.push(overTokenLimit);
+    await client.publish(TOPIC, 1);
+    // These are 8 bytes each. With their spaces, they would take 55 s of the limit.
+    const data = `[${' '.repeat(84)}"\\" e"]`;
+    const publishes = range(60).map(() => client.publish('lisbon/日本語の掲示板', data));
+    deepEqual(await outcomes(publishes), range(60));
+  },
+
+  async "one home's pace holds back no other"({ server, open }) {
+    const token = signToken('secret', 3_600, { lantern: { limits: { events_per_s: 1 } } });
+    const client = open({ token, timeout_ms: 30_000 });
+    server.postSteps.push(overTokenLimit);
+    await client.publish(TOPIC, 1);
+    deepEqual(await outcomes(range(40).map((n) => client.publish('sydney/a', n))), range(40));
+  },
+
   async "an event that a token's limit keeps out says so"({ server, open }) {
     server.afterPostSteps = () =>
       refusal(429, { error: 'overloaded', limit: 'token' }, { 'retry-after': '120' });

@@ -1,8 +1,10 @@
 package lantern
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"time"
@@ -25,11 +27,10 @@ type resetData struct{}
 // A draft is an event that is not yet acknowledged.
 type draft struct {
 	publishOptions
-	topic     string
-	content   []byte // What every attempt sends.
-	dataBytes int    // What counts against a token's bytes_per_s.
-	result    *Result
-	deadline  time.Time
+	topic    string
+	content  []byte // What every attempt sends.
+	result   *Result
+	deadline time.Time
 	// It has a seq, and is no reset, which could skip to that over later events.
 	hasOnePlace bool
 	// An attempt may have been stored, so no later refusal can show that it was not.
@@ -50,12 +51,11 @@ func newDraft(topic string, data any, options []PublishOption, result *Result) (
 	if _, isReset := data.(resetData); isReset {
 		content = append(content, `,"reset":true`...)
 	} else {
-		head := append(content, `,"data":`...)
 		var err error
-		if content, err = appendJSON(head, data); err != nil {
+		if content, err = appendJSON(append(content, `,"data":`...), data); err != nil {
 			return nil, fmt.Errorf("lantern: %s: %w", topic, err)
 		}
-		d.dataBytes, d.hasOnePlace = len(content)-len(head), d.hasSeq
+		d.hasOnePlace = d.hasSeq
 	}
 	if d.content = append(content, '}'); len(d.content) >= requestMaxBytes {
 		return nil, errorf(ErrTooLarge, "%s: data is over 256 KiB", topic)
@@ -89,6 +89,16 @@ func drawKey() string {
 		panic(err) // As Go does by itself from 1.24.
 	}
 	return hex.EncodeToString(random[:]) + strconv.FormatInt(time.Now().UnixNano(), 32)
+}
+
+// dataBytes is what counts against a token's bytes_per_s. No string before the data can match.
+func (d *draft) dataBytes() int {
+	_, data, _ := bytes.Cut(d.content[:len(d.content)-1], []byte(`,"data":`))
+	var compact bytes.Buffer
+	if json.Compact(&compact, data) != nil {
+		return 0 // It is a reset.
+	}
+	return compact.Len()
 }
 
 func (d *draft) cost() int { return len(d.content) + eventOverheadBytes }

@@ -13,33 +13,29 @@ const (
 	pacedFor   = time.Minute
 )
 
-// A pace spaces requests out by a token's limits, at an address that has lately refused one for
-// them. Refusals and their waits would leave much of the limit unused. Other addresses are not
-// paced, since each process behind one counts for itself.
+// A pace spaces one home's requests out by a token's limits, for a while after one was refused for
+// them. Refusals and their waits would leave much of the limit unused. It does not always pace
+// them, since each process behind a balancer counts for itself.
 type pace struct {
-	mu    sync.Mutex
-	byURL map[string]account
+	mu            sync.Mutex
+	paidAt, until time.Time
 }
 
-type account struct{ paidAt, until time.Time }
-
-func (p *pace) refused(url string, now time.Time) {
+func (p *pace) refused(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.byURL[url] = account{paidAt: latest(p.byURL[url].paidAt, now.Add(tokenBurst)), until: now.Add(pacedFor)}
+	p.paidAt, p.until = latest(p.paidAt, now.Add(tokenBurst)), now.Add(pacedFor)
 }
 
 // wait books a request that takes cost of the limits, and says how long it must wait.
-func (p *pace) wait(url string, cost time.Duration, now time.Time) time.Duration {
+func (p *pace) wait(cost time.Duration, now time.Time) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	a := p.byURL[url]
-	if now.After(a.until) {
+	if now.After(p.until) {
 		return 0
 	}
-	start := latest(now, a.paidAt.Add(cost-tokenBurst+paceMargin))
-	a.paidAt = latest(a.paidAt, start).Add(cost)
-	p.byURL[url] = a
+	start := latest(now, p.paidAt.Add(cost-tokenBurst+paceMargin))
+	p.paidAt = latest(p.paidAt, start).Add(cost)
 	return start.Sub(now)
 }
 

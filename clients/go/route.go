@@ -2,7 +2,6 @@ package lantern
 
 import (
 	"cmp"
-	"math"
 	"regexp"
 	"strings"
 	"sync"
@@ -29,6 +28,7 @@ var homePattern = regexp.MustCompile(`^[\w.-]{1,63}$`)
 // event that is larger still gets more time.
 type route struct {
 	home string
+	pace pace
 
 	mu          sync.Mutex
 	addresses   rotation
@@ -55,17 +55,20 @@ func (r *route) requestLimit() (events, bytes int) {
 }
 
 // cost is how long the token's limits take to allow these.
-func (r *route) cost(drafts []*draft) time.Duration {
+func (r *route) cost(drafts []*draft) (cost time.Duration) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	bytes := 0
-	for _, d := range drafts {
-		bytes += d.dataBytes
+	limits := r.limits
+	r.mu.Unlock()
+	if limits.BytesPerSecond > 0 {
+		for _, d := range drafts {
+			cost += time.Duration(d.dataBytes()) * time.Second
+		}
+		cost /= time.Duration(limits.BytesPerSecond)
 	}
-	timeFor := func(amount, perSecond int) time.Duration {
-		return time.Duration(amount) * time.Second / time.Duration(cmp.Or(perSecond, math.MaxInt))
+	if limits.EventsPerSecond > 0 {
+		cost = max(cost, time.Duration(len(drafts))*time.Second/time.Duration(limits.EventsPerSecond))
 	}
-	return max(timeFor(len(drafts), r.limits.EventsPerSecond), timeFor(bytes, r.limits.BytesPerSecond))
+	return cost
 }
 
 // next returns where to send, or the refusal that still stands.

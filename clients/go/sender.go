@@ -27,14 +27,12 @@ type sender struct {
 	tokens    *tokens
 	transport *http.Transport
 	windows   arrivalWindows
-	pace      pace
 }
 
 func newSender(tokens *tokens, config *tls.Config) *sender {
 	return &sender{
 		tokens:  tokens,
 		windows: arrivalWindows{readings: map[string][]clockReading{}},
-		pace:    pace{byURL: map[string]account{}},
 		transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
@@ -52,7 +50,7 @@ func (s *sender) send(route *route, drafts []*draft) reply {
 		return r
 	}
 	if cost := route.cost(drafts); cost <= tokenBurst {
-		time.Sleep(s.pace.wait(url, cost, time.Now()))
+		time.Sleep(route.pace.wait(cost, time.Now()))
 	}
 	if r = s.publish(route, url, drafts); r.is(ErrUnauthorized) && s.tokens.renewable() {
 		r = s.publish(route, url, drafts)
@@ -62,7 +60,7 @@ func (s *sender) send(route *route, drafts []*draft) reply {
 		if route.cost(drafts) > tokenBurst {
 			return r.forEach(len(drafts))
 		}
-		s.pace.refused(url, time.Now())
+		route.pace.refused(time.Now())
 	}
 	route.learn(url, r, len(drafts))
 	return r

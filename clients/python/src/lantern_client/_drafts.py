@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import time
 from datetime import timedelta
 from json.encoder import encode_basestring
@@ -15,7 +16,8 @@ BATCH_MAX_BYTES = 1_000_000
 RESET = object()
 """Stands in for the data of a reset."""
 
-_DATA = b',"data":'
+_ALL_BUT_SPACE = re.compile(rb'"(?:[^"\\]++|\\.)*+"|[^"\s]+')
+"""A replica drops the whitespace between tokens."""
 _OVERHEAD_BYTES = 256
 """What an event costs beyond its text, so that the memory limit also holds for tiny ones."""
 _ARRIVES_LATE_S = 4
@@ -76,8 +78,8 @@ class Draft:
     @property
     def data_bytes(self) -> int:
         """What counts against a token's `bytes_per_s`. No name or string before it can match."""
-        at = self.content.find(_DATA)
-        return 0 if at < 0 else len(self.content) - at - len(_DATA) - 1
+        _, _, data = self.content[:-1].partition(b',"data":')
+        return sum(map(len, _ALL_BUT_SPACE.findall(data)))
 
     def allow(self, timeout: float) -> None:
         """Starts its time, or starts it again while it has yet to be handed over."""

@@ -8,10 +8,10 @@ _PACED_FOR_S = 60
 
 
 class Pace:
-    """Spaces requests out by a token's limits, at an address that has lately refused one for them.
+    """Spaces one home's requests out by a token's limits, for a while after a refusal for them.
 
-    Refusals and their waits would leave much of the limit unused. Other addresses are not paced,
-    since each process behind one counts for itself.
+    Refusals and their waits would leave much of the limit unused. It does not always pace them,
+    since each process behind a balancer counts for itself.
     """
 
     def __init__(self) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from ._addresses import Addresses
 from ._drafts import BATCH_MAX_BYTES, Draft
+from ._pace import Pace
 from ._replies import Failure, Reply
 from ._tokens import rate_limit
 
@@ -74,6 +75,7 @@ class Route:
         self.addresses = Addresses(urls)
         self.seal = HeldSeal(home)
         self.budget = RetryBudget()
+        self.pace = Pace()
         self.room_bytes: float = BATCH_MAX_BYTES
         self.token: str | None = None
         """The last one that was sent."""

@@ -9,7 +9,7 @@ import httpx
 
 from ._drafts import Draft
 from ._errors import LanternError
-from ._pace import BURST_S, Pace
+from ._pace import BURST_S
 from ._replies import ADDRESS_ERRORS, PASSING_ERRORS, TIMEOUT, Failure, Reply, read_reply
 from ._route import TIMEOUT_S, Route
 from ._tokens import Tokens
@@ -32,7 +32,6 @@ class Sender:
     def __init__(self, tokens: Tokens, ssl_context: ssl.SSLContext | None) -> None:
         self._tokens = tokens
         self._windows: defaultdict[str, ArrivalWindows] = defaultdict(ArrivalWindows)
-        self._paces: defaultdict[str, Pace] = defaultdict(Pace)
         self._http = httpx.AsyncClient(
             verify=ssl_context or True,
             timeout=httpx.Timeout(None, connect=_CONNECT_TIMEOUT_S),
@@ -47,7 +46,7 @@ class Sender:
         if standing := route.standing_refusal(monotonic()):
             return standing
         url, cost = route.addresses.current, route.cost(drafts)
-        if cost <= BURST_S and (wait := self._paces[url].wait(cost, monotonic())):
+        if cost <= BURST_S and (wait := route.pace.wait(cost, monotonic())):
             await asyncio.sleep(wait)
         try:
             token = await self._tokens.get()
@@ -61,7 +60,7 @@ class Sender:
             # The refusal of a request that alone is over the limit says nothing about other topics.
             if route.cost(drafts) > BURST_S:
                 return Reply([reply.whole] * len(drafts), None, reply.retry_after)
-            self._paces[url].refused(monotonic())
+            route.pace.refused(monotonic())
         if reply.code == "overloaded" and reply.retry_after:
             route.pause(reply, monotonic())
         if any(map(_moves_on, reply.failures)):

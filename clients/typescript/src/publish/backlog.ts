@@ -27,8 +27,6 @@ export interface Reply {
 
 /** It is encoded with its key, so that every attempt is the same. */
 export interface Pending extends Encoded {
-  /** What counts against a token's `bytes_per_s`. */
-  readonly dataBytes: number;
   readonly seq: number | undefined;
   /** It has a `seq`, and is no reset, which could skip to that over later events. */
   readonly hasOnePlace: boolean;

@@ -38,3 +38,23 @@ export function requestBody(events: readonly Encoded[]): Uint8Array<ArrayBuffer>
   body[body.length - 1] = ']'.charCodeAt(0);
   return body;
 }
+
+const [QUOTE, BACKSLASH, COMMA, SPACE] = [0x22, 0x5c, 0x2c, 0x20];
+const DATA = ',"data":';
+
+/** What counts against a token's `bytes_per_s`: the data, less whitespace between its tokens. */
+export function dataBytes({ content }: Encoded): number {
+  encoder ??= new TextEncoder();
+  const bytes = typeof content === 'string' ? encoder.encode(content) : content;
+  const isData = (at: number) => [...DATA].every((char, i) => bytes[at + i] === char.charCodeAt(0));
+  // No string before the data can match, since its quotes are escaped.
+  const start = bytes.findIndex((byte, at) => byte === COMMA && isData(at));
+  if (start < 0) return 0;
+  let [count, isInString, isEscaped] = [0, false, false];
+  for (const byte of bytes.subarray(start + DATA.length, -'},'.length)) {
+    if (byte === QUOTE && !isEscaped) isInString = !isInString;
+    isEscaped = byte === BACKSLASH && !isEscaped;
+    if (isInString || byte > SPACE) count++;
+  }
+  return count;
+}

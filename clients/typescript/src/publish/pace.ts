@@ -5,24 +5,24 @@ const MARGIN_MS = 50;
 const PACED_FOR_MS = 60_000;
 
 /**
- * Spaces requests out by a token's limits, at an address that has lately refused one for them.
- * Refusals and their waits would leave much of the limit unused. Other addresses are not paced,
- * since each process behind one counts for itself.
+ * Spaces one home's requests out by a token's limits, for a while after one was refused for them.
+ * Refusals and their waits would leave much of the limit unused. It does not always pace them,
+ * since each process behind a balancer counts for itself.
  */
 export class Pace {
-  readonly #byUrl = new Map<string, { paidAtMs: number; untilMs: number }>();
+  #paidAtMs = Number.NEGATIVE_INFINITY;
+  #untilMs = Number.NEGATIVE_INFINITY;
 
-  refused(url: string, nowMs: number): void {
-    const paidAtMs = Math.max(this.#byUrl.get(url)?.paidAtMs ?? 0, nowMs + BURST_MS);
-    this.#byUrl.set(url, { paidAtMs, untilMs: nowMs + PACED_FOR_MS });
+  refused(nowMs: number): void {
+    this.#paidAtMs = Math.max(this.#paidAtMs, nowMs + BURST_MS);
+    this.#untilMs = nowMs + PACED_FOR_MS;
   }
 
   /** Books a request that takes `costMs` of the limits, and says how long it must wait. */
-  waitMs(url: string, costMs: number, nowMs: number): number {
-    const account = this.#byUrl.get(url);
-    if (!account || nowMs > account.untilMs) return 0;
-    const startMs = Math.max(nowMs, account.paidAtMs + costMs - BURST_MS + MARGIN_MS);
-    account.paidAtMs = Math.max(account.paidAtMs, startMs) + costMs;
+  waitMs(costMs: number, nowMs: number): number {
+    if (nowMs > this.#untilMs) return 0;
+    const startMs = Math.max(nowMs, this.#paidAtMs + costMs - BURST_MS + MARGIN_MS);
+    this.#paidAtMs = Math.max(this.#paidAtMs, startMs) + costMs;
     return startMs - nowMs;
   }
 }

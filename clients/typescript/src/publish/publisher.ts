@@ -123,8 +123,7 @@ export class Publisher {
     const number = seq === undefined ? '' : `"seq":${seq},`;
     const owner = writer === undefined ? '' : `"writer":${JSON.stringify(writer)},`;
     const kept = keep === undefined ? '' : `"keep":${JSON.stringify(keep)},`;
-    const head = `{"topic":${JSON.stringify(topic)},"key":${name},${number}${owner}${kept}`;
-    const text = `${head}${member}},`;
+    const text = `{"topic":${JSON.stringify(topic)},"key":${name},${number}${owner}${kept}${member}},`;
     // The length alone may show that it is too large, which spares encoding it.
     const encoded = text.length > BATCH_MAX_BYTES ? undefined : encode(text);
     if (!encoded || encoded.bytes > BATCH_MAX_BYTES) {
@@ -147,7 +146,6 @@ export class Publisher {
       this.#outlet.add(topic, {
         content,
         bytes,
-        dataBytes: member === RESET ? 0 : bytes - head.length - '"data":},'.length,
         seq,
         hasOnePlace: seq !== undefined && member !== RESET,
         deadline: plus(now(), this.#timeoutMs),

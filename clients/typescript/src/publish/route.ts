@@ -1,7 +1,9 @@
 import type { Addresses } from '../addresses.ts';
 import type { Limits } from '../tokens.ts';
 import { BATCH_MAX_BYTES, type Failure, type Pending, type Reply } from './backlog.ts';
+import { dataBytes } from './body.ts';
 import { RetryBudget } from './budget.ts';
+import { Pace } from './pace.ts';
 import type { HeldSeal } from './seal.ts';
 
 /** A replica answers within 5 s; the rest is for the way there and back. */
@@ -19,6 +21,7 @@ const LONGEST_PAUSE_MS = 60_000;
  */
 export class Route {
   readonly budget = new RetryBudget();
+  readonly pace = new Pace();
   windowBytes = BATCH_MAX_BYTES;
   /** The last token's. A replica never takes more than a second's worth at once. */
   limits: Limits = {};
@@ -42,11 +45,11 @@ export class Route {
 
   /** How long the token's limits take to allow these. */
   costMs(events: readonly Pending[]): number {
-    const bytes = events.reduce((sum, { dataBytes }) => sum + dataBytes, 0);
     const { events_per_s, bytes_per_s } = this.limits;
-    return (
-      1000 * Math.max(events.length / (events_per_s || Infinity), bytes / (bytes_per_s || Infinity))
-    );
+    const forBytes = bytes_per_s
+      ? events.reduce((sum, one) => sum + dataBytes(one), 0) / bytes_per_s
+      : 0;
+    return 1000 * Math.max(events_per_s ? events.length / events_per_s : 0, forBytes);
   }
 
   timeoutMs(bytes: number): number {

@@ -13,7 +13,7 @@ import {
 } from './backlog.ts';
 import { requestBody } from './body.ts';
 import { leavesDoubt } from './doubt.ts';
-import { neverFits, Pace } from './pace.ts';
+import { neverFits } from './pace.ts';
 import { Route } from './route.ts';
 import { HeldSeal } from './seal.ts';
 import { ArrivalWindows, ASKS_THE_TIME, landsWithinMs } from './window.ts';
@@ -39,26 +39,23 @@ export class Sender {
   readonly #tokens: Tokens;
   readonly #windows: ArrivalWindows;
   readonly #routes: Map<string, Route>;
-  readonly #pace: Pace;
 
   constructor(
     addressesOf: (home: string) => Addresses,
     token: Token | undefined,
     windows = new ArrivalWindows(),
     routes = new Map<string, Route>(),
-    pace = new Pace(),
   ) {
     this.#addressesOf = addressesOf;
     this.#token = token;
     this.#tokens = new Tokens(token);
     this.#windows = windows;
     this.#routes = routes;
-    this.#pace = pace;
   }
 
   /** Shares all that this one knows of the replicas, but waits for no token that it is fetching. */
   withOwnTokens(): Sender {
-    return new Sender(this.#addressesOf, this.#token, this.#windows, this.#routes, this.#pace);
+    return new Sender(this.#addressesOf, this.#token, this.#windows, this.#routes);
   }
 
   /** Each home has its own, so that one that is down drives no other off a good replica. */
@@ -76,7 +73,7 @@ export class Sender {
     if (standing) return standing;
     const url = route.addresses.current;
     const costMs = route.costMs(events);
-    const waitMs = neverFits(costMs) ? 0 : this.#pace.waitMs(url, costMs, steadyMs());
+    const waitMs = neverFits(costMs) ? 0 : route.pace.waitMs(costMs, steadyMs());
     if (waitMs > 0) await new Promise((resolve) => setTimeout(resolve, waitMs));
     let reply = await this.#post(route, url, events);
     if (
@@ -92,7 +89,7 @@ export class Sender {
       if (neverFits(route.costMs(events))) {
         return { ...reply, results: Array(events.length).fill(reply.results) };
       }
-      this.#pace.refused(url, steadyMs());
+      route.pace.refused(steadyMs());
     }
     if ('error' in reply.results && reply.results.error === 'overloaded' && reply.retryAfterMs) {
       route.pause(reply.results, reply.retryAfterMs, steadyMs());

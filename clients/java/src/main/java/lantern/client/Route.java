@@ -29,6 +29,7 @@ final class Route {
   /** Guarded by the publisher's lock. */
   final RetryBudget budget = new RetryBudget();
 
+  final RequestPace pace = new RequestPace();
   final HeldSeal seal;
 
   final List<URI> replicas;
@@ -57,8 +58,9 @@ final class Route {
   /** How long the token's limits take to allow these. */
   double costMillis(List<Pending> events) {
     var limit = tokenLimit;
-    if (limit.equals(RequestLimit.NONE)) return 0;
-    double bytes = events.stream().mapToInt(event -> Wire.dataBytes(event.json)).sum();
+    boolean countsBytes = limit.bytes() < RequestLimit.NONE.bytes();
+    double bytes =
+        !countsBytes ? 0 : events.stream().mapToInt(event -> Wire.dataBytes(event.json)).sum();
     return 1000 * Math.max((double) events.size() / limit.events(), bytes / limit.bytes());
   }
 

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -44,7 +43,6 @@ final class Sender {
   private final Endpoints endpoints;
   private final @Nullable TokenSource token;
   private final ArrivalWindows windows = new ArrivalWindows();
-  private final Map<URI, TokenPace> paces = new ConcurrentHashMap<>();
   private final Map<String, Route> routes = new HashMap<>();
 
   Sender(HttpClient http, Endpoints endpoints, @Nullable TokenSource token) {
@@ -64,19 +62,18 @@ final class Sender {
     if (standing.isPresent()) return standing.get();
     int index = route.replica();
     var replica = route.replicas.get(index).resolve("publish");
-    var pace = paces.computeIfAbsent(replica, unused -> new TokenPace());
     double costMillis = route.costMillis(events);
-    if (costMillis <= TokenPace.BURST_MILLIS) {
-      long waitMillis = pace.waitMillis(costMillis, Moment.now().steadyMillis());
+    if (costMillis <= RequestPace.BURST_MILLIS) {
+      long waitMillis = route.pace.waitMillis(costMillis, Moment.now().steadyMillis());
       if (waitMillis > 0) Thread.sleep(waitMillis);
     }
     var reply = postInTime(route, replica, events);
     if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.isOfTokensLimit()) {
       // The refusal of a request that alone is over the limit says nothing about other topics.
-      if (route.costMillis(events) > TokenPace.BURST_MILLIS) {
+      if (route.costMillis(events) > RequestPace.BURST_MILLIS) {
         return new Reply.PerEvent(Collections.nCopies(events.size(), refusal), retryAfter);
       }
-      pace.refused(Moment.now().steadyMillis());
+      route.pace.refused(Moment.now().steadyMillis());
     }
     if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.is("overloaded")) {
       retryAfter.ifPresent(millis -> route.pause(refusal, millis, Moment.now().steadyMillis()));

@@ -70,10 +70,23 @@ final class Wire {
   static int dataBytes(byte[] event) {
     for (int end = DATA.length; end < event.length; end++) {
       if (Arrays.equals(event, end - DATA.length, end, DATA, 0, DATA.length)) {
-        return event.length - end - "},".length();
+        return bytesLessSpace(event, end, event.length - "},".length());
       }
     }
     return 0;
+  }
+
+  /** A replica drops the whitespace between tokens. */
+  private static int bytesLessSpace(byte[] json, int from, int to) {
+    int count = 0;
+    boolean isInString = false;
+    boolean isEscaped = false;
+    for (int i = from; i < to; i++) {
+      if (json[i] == '"' && !isEscaped) isInString = !isInString;
+      isEscaped = json[i] == '\\' && !isEscaped;
+      if (isInString || json[i] > ' ') count++;
+    }
+    return count;
   }
 
   static byte[] request(List<Pending> events) {

@@ -1,11 +1,11 @@
 package lantern.client;
 
 /**
- * Spaces requests out by a token's limits, at an address that has lately refused one for them.
- * Refusals and their waits would leave much of the limit unused. Other addresses are not paced,
- * since each process behind one counts for itself.
+ * Spaces one home's requests out by a token's limits, for a while after one was refused for them.
+ * Refusals and their waits would leave much of the limit unused. It does not always pace them,
+ * since each process behind a balancer counts for itself.
  */
-final class TokenPace {
+final class RequestPace {
   /** A replica lets a user be this far ahead of its token's limits. */
   static final double BURST_MILLIS = 1_000;
 
