@@ -10,6 +10,8 @@
 
 **Wrong guesses.** It seemed to need a new message, and two network namespaces for a test. The form `192.0.2.7@127.0.0.1:9400` was set aside: a command of 0.6.0 would take it for a URL, and call its own machine.
 
-**Test.** `AdminTest.aLoopbackAdminPortIsAskedFromItsOwnMachineOnly`, and `GatewayNameTest`.
+**The first fix did not work,** and had only been tried in a unit test. Another model showed that the gateway itself took its name for an address, and answered 500.
+
+**Test.** `AdminTest.aLoopbackAdminPortIsAskedFromItsOwnMachineOnly`, and `GatewayNameTest`. Neither covers the gateway's side, which needs two network namespaces. That was rerun on real processes.
 
 **Cost.** A longer name. A command of 0.6.0 cannot ask such a gateway.

@@ -11,3 +11,5 @@
 **Test.** In `watch.test.ts`: "the second socket tells of a home once the first has none of its topics".
 
 **Cost.** None.
+
+**The first fix was incomplete,** as another model showed. A subscription that closed while the first socket was away left the status at `cut_off`, since no replica confirmed its end. The test after that one covers it.

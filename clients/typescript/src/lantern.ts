@@ -83,7 +83,10 @@ export class Lantern {
         this.#leaving.set(topic, (this.#leaving.get(topic) ?? 0) + 1);
         connection.send({ type: 'unsubscribe', topic });
       },
-      forget: (topic) => this.#channels.delete(topic),
+      forget: (topic) => {
+        this.#channels.delete(topic);
+        if (this.state === 'connecting') this.#ended(topic); // No replica will confirm it.
+      },
       report: this.#report,
     };
     this.#watchHost = { ...this.#host, forget: (topic) => this.#watches.delete(topic) };

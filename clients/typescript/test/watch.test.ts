@@ -140,6 +140,22 @@ test('the second socket tells of a home once the first has none of its topics', 
   equal(heard.at(-1), 'cut_off');
 });
 
+test('also if that last topic ends while the first socket is away', async (t) => {
+  const heard: string[] = [];
+  const { lantern, accepted, handlers } = scene(t, { onStatus: ({ state }) => heard.push(state) });
+  const subscription = lantern.subscribe(TOPIC, handlers);
+  const first = await accepted();
+  lantern.watch(TOPIC, { onValue() {}, onNoValue() {} });
+  const second = await accepted();
+  first.say(subscribed(0), LIVE);
+  second.say(watching(0), LIVE);
+  first.hangUp(1006);
+  equal(heard.at(-1), 'cut_off');
+
+  subscription.close();
+  equal(heard.at(-1), 'live');
+});
+
 test('a watch outlasts passing refusals, and a forbidden one waits for a token', async (t) => {
   const { lantern, accepted, idle, seen, shown, widget } = watched(t);
   lantern.watch(TOPIC, widget);

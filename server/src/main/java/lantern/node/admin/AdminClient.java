@@ -96,10 +96,9 @@ public final class AdminClient implements AutoCloseable {
    */
   <T> CompletableFuture<Optional<String>> get(
       String name, String path, Optional<String> token, Class<T> type, Consumer<T> take) {
-    var loopback = LoopbackName.parse(name);
-    String address = loopback.map(LoopbackName::address).orElse(name);
+    String address = LoopbackName.addressIn(name);
     if (ANY_HOST.matcher(address).lookingAt()
-        || loopback.filter(it -> !it.isOnThisMachine()).isPresent()) {
+        || LoopbackName.parse(name).filter(it -> !it.isOnThisMachine()).isPresent()) {
       return CompletableFuture.completedFuture(
           Optional.of("cannot be asked; start it with an --admin address that others can reach"));
     }

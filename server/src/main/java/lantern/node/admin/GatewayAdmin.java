@@ -56,7 +56,9 @@ public final class GatewayAdmin {
             parts.name,
             parts.region,
             parts.security.access(),
-            () -> Origins.of(parts.config.get(), Notation.address(parts.name)),
+            () ->
+                Origins.of(
+                    parts.config.get(), Notation.address(LoopbackName.addressIn(parts.name))),
             parts.desk,
             parts.freshness,
             parts.meters.usage);

@@ -21,6 +21,11 @@ public record LoopbackName(String address, InetAddress machine) {
         .map(machine -> new LoopbackName(parts.group(1), machine));
   }
 
+  /** Of any gateway's name. */
+  static String addressIn(String name) {
+    return parse(name).map(LoopbackName::address).orElse(name);
+  }
+
   boolean isOnThisMachine() {
     try {
       return NetworkInterface.getByInetAddress(machine) != null;
