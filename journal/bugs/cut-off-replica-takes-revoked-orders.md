@@ -13,3 +13,11 @@ This is partly open.
 **Cost.** Such an order takes up to 1.5 s longer.
 
 **What is left.** A replica that reaches no home cannot tell a revoked token from the one that must repair it. Refusing both would leave operators who have only their identity provider's tokens with no way to repair a home. The test has a marked case.
+
+**Why no fix exists.** Let a token be issued after the replica was cut off. Either the other replicas are dead, and its order is the only repair, or they live behind the cut and have revoked it. The replica has the same disk, token and silence in both. These were weighed, and none was built:
+
+| Rule | Why not |
+|---|---|
+| Take such orders only from a token with no `sub` and no `jti` | 0.6.0's manual lets an identity provider's token repair a home. Those operators would learn in a disaster that they need another key |
+| Take them only over loopback | The commands reach each replica over the network. A proxy on the machine would also pass for its operator |
+| Shorten the 10 minutes, or wait before obeying | A token can be revoked a moment after its issue, and the cut can outlast any wait |

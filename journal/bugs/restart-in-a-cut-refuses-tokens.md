@@ -14,4 +14,4 @@ This is partly open.
 
 **Cost.** One small file is replaced each second, with no sync. The lag can be a few seconds too high.
 
-**What is left.** A reboot starts the monotonic clock anew. Only the wall clock could measure the time between, and the lag must be a true bound whatever that says. So a region in which every machine reboots during a cut still refuses those tokens. `RevokingTest` has a marked case.
+**What is left.** A reboot starts the monotonic clock anew. Only the wall clock could measure the time between, and the lag must be a true bound whatever that says. So a region in which every machine reboots during a cut still refuses those tokens. [No safe rule was found](reboot-in-a-cut-refuses-tokens.md).

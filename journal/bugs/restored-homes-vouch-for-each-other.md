@@ -14,8 +14,8 @@
 | Take over none from before the donor's last recovery | One reboot of a cluster would void its tokens when it later moved to another region |
 | Withdraw if every epoch is later than the last outage | A second outage, before the last home is noticed, hides the first. So each epoch keeps its earliest proof |
 
-**Tests.** `CopiedRevocationsTest`. Three of its tests lose a revocation everywhere, and three require that other outages void nothing. The first three set `historyIsLost`, since each home goes back within its epoch and with no witness. That turns off only the judging of events.
+**Tests.** `CopiedRevocationsTest`. Some of its tests require that other outages void nothing. Those that lose a revocation everywhere set `historyIsLost`, since each home goes back within its epoch and with no witness. That turns off only the judging of events.
 
 **Cost.** Two more words in a page, and two more heads after each recovery. And [good tokens are void](outage-and-restores-void-tokens.md) if the same steps follow a mere power cut.
 
-**What is left.** The token works until the last home's rollback is noticed, as in 0.6.0. By reading, it also goes on working in two cases that leave no trace: every machine was reverted with its memory, so that no home recovered, or every home was then rebuilt on empty disks before any rollback was noticed.
+**What is left.** The token works until the last home's rollback is noticed, as in 0.6.0. It also [goes on working](rebuilt-homes-inherit-a-rollback.md) if the rollback leaves no trace.

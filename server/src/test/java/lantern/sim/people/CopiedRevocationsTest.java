@@ -153,12 +153,17 @@ class CopiedRevocationsTest {
   @Test
   void anOutageVoidsNothingInHomesThatAreThenReplaced() {
     rebootAll();
-    for (var machine : world.machines) {
-      world.runFor(ofSeconds(20)).judge.excuseLoss(machine.region);
-      machine.wipe().start();
-    }
+    rebuildInTurn();
     restoreInTurn(world.machines);
     requireSorted(List.of(), hold(GOOD));
+  }
+
+  @Test
+  @KnownBug("rebuilt-homes-inherit-a-rollback")
+  void homesThatAreRebuiltBeforeAnyRollbackIsNoticedVoidOlderTokens() {
+    loseARevocationEverywhere();
+    rebuildInTurn();
+    requireSorted(hold(ANAS.subList(0, 1)), List.of());
   }
 
   @Test
@@ -183,6 +188,13 @@ class CopiedRevocationsTest {
   private void rebootAll() {
     world.runFor(ofSeconds(10)).machines.forEach(Machine::cutPower);
     world.machines.forEach(Machine::start);
+  }
+
+  private void rebuildInTurn() {
+    for (var machine : world.machines) {
+      world.runFor(ofSeconds(20)).judge.excuseLoss(machine.region);
+      machine.wipe().start();
+    }
   }
 
   private void restoreInTurn(List<Machine> machines) {

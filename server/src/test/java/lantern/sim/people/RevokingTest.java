@@ -279,6 +279,26 @@ class RevokingTest {
     requireNoTokenPastItsLag(it -> it.restoreBlocks(it.kill().snapshot()));
   }
 
+  @Test
+  void oneThatGoesBackToSnapshotsInACutServesNoTokenThatItHadRefused() {
+    var home = world.runFor(ofSeconds(2)).in(0).getFirst();
+    var far = world.in(1);
+    var snapshots = far.stream().map(Machine::snapshot).toList();
+    revoker.insist(home, Revocation.ofUser("ana", 200), List.of(home.region));
+    var ana = revoker.hold(ANA, far);
+    world.runUntil("it is out", ana::isOut);
+    world.cut(far, world.in(0));
+    // Its own home goes back within its epoch and with no witness.
+    world.judge.historyIsLost = true;
+    world.gateways.getLast().kill(true);
+    revoker.forgetAll(0);
+    for (int i = 0; i < far.size(); i++) far.get(i).cutPower().restoreBlocks(snapshots.get(i));
+    far.forEach(Machine::start);
+    var again = revoker.hold(ANA, far);
+    world.runFor(ofSeconds(30));
+    assertEquals(Set.of(far.getFirst().region), again.homesUsed);
+  }
+
   private void requireNoTokenPastItsLag(Consumer<Machine> stop) {
     var home = world.runFor(ofSeconds(2)).in(0).getFirst();
     var far = world.in(1);
@@ -322,6 +342,35 @@ class RevokingTest {
     var good = revoker.hold(ANA, List.of(last.start()));
     world.runFor(ofSeconds(40));
     assertTrue(good.homesUsed.contains(last.region), "it is ready: " + last.process.isReady());
+  }
+
+  @Test
+  void oneThatHadSeenTheMajorityGoServesItThroughEachRestart() {
+    var last = world.runFor(ofSeconds(15)).in(0).getLast();
+    world.in(0).subList(0, 2).forEach(Machine::kill);
+    for (int restart = 0; restart < 2; restart++) {
+      world.runFor(ofSeconds(10));
+      var good = revoker.hold(ANA, List.of(last.kill().start()));
+      world.runFor(ofSeconds(30));
+      assertTrue(good.homesUsed.contains(last.region));
+      assertFalse(good.homesWritten.contains(last.region));
+    }
+  }
+
+  @Test
+  void oneThatLeftAWorkingHomeAndComesBackAloneServesNoTokenThatWasRevokedSince() {
+    var last = world.runFor(ofSeconds(15)).in(0).getLast();
+    var heal = world.isolate(List.of(last));
+    world.runFor(ofSeconds(10));
+    heal.run();
+    world.runFor(ofSeconds(10));
+    last.kill();
+    revoker.insist(world.in(0).getFirst(), Revocation.ofUser("ana", 200), List.of(last.region));
+    world.isolate(List.of(last.start()));
+    var ana = revoker.hold(ANA, List.of(last));
+    world.runFor(ofSeconds(40));
+    assertTrue(last.process.isReady());
+    assertFalse(ana.homesUsed.contains(last.region));
   }
 
   @Test
