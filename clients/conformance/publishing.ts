@@ -283,6 +283,15 @@ export const PUBLISHING: Cases = {
     deepEqual(await outcomes(publishes), range(60));
   },
 
+  async 'an address with several servers is not paced'({ server, open }) {
+    const token = signToken('secret', 3_600, { lantern: { limits: { events_per_s: 1 } } });
+    const client = open({ token, timeout_ms: 30_000 });
+    server.postSteps.push(overTokenLimit);
+    await client.publish('lisbon/first', 1);
+    server.home.clock = 'another';
+    deepEqual(await outcomes(range(40).map((n) => client.publish(TOPIC, n))), range(40));
+  },
+
   async "one home's pace holds back no other"({ server, open }) {
     const token = signToken('secret', 3_600, { lantern: { limits: { events_per_s: 1 } } });
     const client = open({ token, timeout_ms: 30_000 });

@@ -70,3 +70,9 @@ func (w *arrivalWindows) correct(url string, reading clockReading) (wasKnown boo
 	}
 	return index >= 0
 }
+
+func (w *arrivalWindows) hasMetSeveral(url string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.readings[url]) > 1
+}

@@ -14,8 +14,8 @@ const (
 )
 
 // A pace spaces one home's requests out by a token's limits, for a while after one was refused for
-// them. Refusals and their waits would leave much of the limit unused. It does not always pace
-// them, since each process behind a balancer counts for itself.
+// them. Refusals and their waits would leave much of the limit unused. It is of no use behind a
+// balancer, where each server counts for itself.
 type pace struct {
 	mu            sync.Mutex
 	paidAt, until time.Time

@@ -49,7 +49,7 @@ func (s *sender) send(route *route, drafts []*draft) reply {
 	if r.whole != nil {
 		return r
 	}
-	if cost := route.cost(drafts); cost <= tokenBurst {
+	if cost := route.cost(drafts); cost <= tokenBurst && !s.windows.hasMetSeveral(url) {
 		time.Sleep(route.pace.wait(cost, time.Now()))
 	}
 	if r = s.publish(route, url, drafts); r.is(ErrUnauthorized) && s.tokens.renewable() {

@@ -6,10 +6,10 @@
 
 **Cause.** Each of four workers sent a whole second's worth, which a replica takes only from a user who is not ahead at all. So each success was followed by refusals, a pause and a growing back-off, while the limit went unused.
 
-**Fix.** For a minute after a refusal, a publisher spaces that home's requests by the token's limits. Pacing always would slow a program that reaches several replicas through a balancer, since each counts for itself. Bytes are counted as the replica counts them: the data alone, less whitespace between its tokens.
+**Fix.** For a minute after a refusal, a publisher spaces that home's requests by the token's limits. It does not where it has met several servers, [since each counts for itself](balancer-stays-paced.md). Bytes are counted as the replica counts them: the data alone, less whitespace between its tokens.
 
 **Test.** In `publisher.test.ts`, "a load within its token's limit is soon prompt again after a burst". At 70% of the limit it passed without the fix, so it offers 80%. All four libraries play "after a refusal, requests keep to the pace of their token's limit".
 
-**Cost.** A backlog drains at 95% of the limit. During that minute, a publisher behind a balancer gets one replica's allowance.
+**Cost.** A backlog drains at 95% of the limit.
 
-**What remains.** Several homes or publishers that share a `sub` and a replica each pace themselves by the whole limit, so they are still refused.
+**What remains.** Behind a balancer, and for an hour after its replica has restarted, a publisher is not paced, so the bug is still there. A marked twin of the first test shows that. Several homes or publishers that share a `sub` and a replica each pace themselves by the whole limit, so they are still refused.

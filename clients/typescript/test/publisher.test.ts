@@ -231,7 +231,7 @@ test('stores a batch that its uplink can carry in half the timeout', {
   deepEqual(await result, range(4));
 });
 
-test("a load within its token's limit is soon prompt again after a burst", async (t) => {
+async function assertPromptAfterABurst(t: TestContext, hasRestarted: boolean) {
   const claims = btoa(JSON.stringify({ lantern: { limits: { events_per_s: 100 } } }));
   const { publisher, home, pass } = scene(t, { token: `e30.${claims}.c2ln` });
   let paidAtMs = 0;
@@ -246,13 +246,23 @@ test("a load within its token's limit is soon prompt again after a burst", async
   };
   let [sent, stored] = [0, 0];
   for (const step of range(400)) {
+    if (step === 5 && hasRestarted) home.clock = 'restarted';
     for (const _ of range(step === 10 ? 308 : 8)) {
       publisher.publish(`lisbon/${sent++ % 50}`, 1).then(() => stored++);
     }
     await pass(100);
   }
   equal(stored, sent);
-});
+}
+
+test("a load within its token's limit is soon prompt again after a burst", (t) =>
+  assertPromptAfterABurst(t, false));
+
+test(
+  'also if its address has had several servers',
+  { todo: 'known bug burst-under-a-limit-never-ends' },
+  (t) => assertPromptAfterABurst(t, true),
+);
 
 test('a home that is down drives no other off its replica', async (t) => {
   const { publisher, home, pass } = scene(t);

@@ -10,8 +10,8 @@ _PACED_FOR_S = 60
 class Pace:
     """Spaces one home's requests out by a token's limits, for a while after a refusal for them.
 
-    Refusals and their waits would leave much of the limit unused. It does not always pace them,
-    since each process behind a balancer counts for itself.
+    Refusals and their waits would leave much of the limit unused. It is of no use behind a
+    balancer, where each server counts for itself.
     """
 
     def __init__(self) -> None:

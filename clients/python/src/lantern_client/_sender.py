@@ -46,7 +46,8 @@ class Sender:
         if standing := route.standing_refusal(monotonic()):
             return standing
         url, cost = route.addresses.current, route.cost(drafts)
-        if cost <= BURST_S and (wait := route.pace.wait(cost, monotonic())):
+        is_paced = cost <= BURST_S and not self._windows[url].has_met_several
+        if is_paced and (wait := route.pace.wait(cost, monotonic())):
             await asyncio.sleep(wait)
         try:
             token = await self._tokens.get()

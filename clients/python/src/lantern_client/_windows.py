@@ -22,6 +22,10 @@ class ArrivalWindows:
         self._readings: dict[str, tuple[int, float]] = {}
         """Each clock's time, and when it said so."""
 
+    @property
+    def has_met_several(self) -> bool:
+        return len(self._readings) > 1
+
     def header(self, now: float, length: float) -> str:
         """The `Lantern-Window` of a request that leaves now."""
         self._readings = {

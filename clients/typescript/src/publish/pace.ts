@@ -6,8 +6,8 @@ const PACED_FOR_MS = 60_000;
 
 /**
  * Spaces one home's requests out by a token's limits, for a while after one was refused for them.
- * Refusals and their waits would leave much of the limit unused. It does not always pace them,
- * since each process behind a balancer counts for itself.
+ * Refusals and their waits would leave much of the limit unused. It is of no use behind a balancer,
+ * where each server counts for itself.
  */
 export class Pace {
   #paidAtMs = Number.NEGATIVE_INFINITY;

@@ -73,7 +73,8 @@ export class Sender {
     if (standing) return standing;
     const url = route.addresses.current;
     const costMs = route.costMs(events);
-    const waitMs = neverFits(costMs) ? 0 : route.pace.waitMs(costMs, steadyMs());
+    const isPaced = !neverFits(costMs) && !this.#windows.hasMetSeveral(url);
+    const waitMs = isPaced ? route.pace.waitMs(costMs, steadyMs()) : 0;
     if (waitMs > 0) await new Promise((resolve) => setTimeout(resolve, waitMs));
     let reply = await this.#post(route, url, events);
     if (

@@ -49,6 +49,10 @@ export class ArrivalWindows {
     return this.#trustedAt(url).some((known) => known.clock === clock);
   }
 
+  hasMetSeveral(url: string): boolean {
+    return this.#trustedAt(url).length > 1;
+  }
+
   #trustedAt(url: string): Known[] {
     return (this.#clocks.get(url) ?? []).filter(({ atMs }) => steadyMs() - atMs <= TRUSTED_MS);
   }

@@ -60,6 +60,10 @@ final class ArrivalWindows {
     return wasKnown;
   }
 
+  synchronized boolean hasMetSeveral(URI address) {
+    return knownAt(address).size() > 1;
+  }
+
   /** How long after it left a request with such a window may still take a place in its topic. */
   static long landsWithinMillis(long forMillis) {
     return forMillis + SKEW_MILLIS + WRITE_MILLIS;

@@ -2,8 +2,8 @@ package lantern.client;
 
 /**
  * Spaces one home's requests out by a token's limits, for a while after one was refused for them.
- * Refusals and their waits would leave much of the limit unused. It does not always pace them,
- * since each process behind a balancer counts for itself.
+ * Refusals and their waits would leave much of the limit unused. It is of no use behind a balancer,
+ * where each server counts for itself.
  */
 final class RequestPace {
   /** A replica lets a user be this far ahead of its token's limits. */

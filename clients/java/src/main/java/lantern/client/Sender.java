@@ -63,7 +63,7 @@ final class Sender {
     int index = route.replica();
     var replica = route.replicas.get(index).resolve("publish");
     double costMillis = route.costMillis(events);
-    if (costMillis <= RequestPace.BURST_MILLIS) {
+    if (costMillis <= RequestPace.BURST_MILLIS && !windows.hasMetSeveral(replica)) {
       long waitMillis = route.pace.waitMillis(costMillis, Moment.now().steadyMillis());
       if (waitMillis > 0) Thread.sleep(waitMillis);
     }
