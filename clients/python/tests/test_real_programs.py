@@ -206,6 +206,48 @@ gevent.joinall(publishers, raise_error=True)
     assert home.stored == [1] * 15
 
 
+def test_a_record_is_logged_where_all_threads_see_the_loop_as_under_eventlet(home):
+    program = """
+from gevent import monkey
+monkey.patch_all()
+import logging, sys
+from lantern_client import Publisher
+
+del sys.modules["gevent.monkey"]
+logging.basicConfig(level=logging.INFO)
+with Publisher(sys.argv[1]) as publisher:
+    publisher.publish("a/b", 1)
+"""
+    run(home, program)
+    assert home.stored == [1]
+
+
+@pytest.mark.parametrize(
+    "place",
+    ["_exchange", pytest.param("take", marks=known_bug("gevent-signal-kills-the-sender"))],
+)
+def test_a_signal_that_lands_in_the_sending_greenlet_ends_the_program(home, place):
+    program = f"""
+from gevent import monkey
+monkey.patch_all()
+import signal, sys
+from lantern_client import Publisher
+
+def interrupt(frame, event, _):
+    if event == "return" and frame.f_code.co_name == "{place}":
+        sys.setprofile(None)
+        signal.raise_signal(signal.SIGTERM)
+
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+with Publisher(sys.argv[1]) as publisher:
+    sys.setprofile(interrupt)
+    publisher.publish("a/b", 1)
+sys.exit("the signal was lost")
+"""
+    run(home, program)
+    assert set(home.stored) == {1}
+
+
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="eager tasks came with Python 3.12")
 def test_a_subscription_connects_on_a_loop_with_eager_tasks():
     async def play():

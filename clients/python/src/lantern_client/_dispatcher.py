@@ -145,7 +145,7 @@ class Dispatcher:
         self._requests.discard(request)
         try:
             reply = request.result()
-        except (Exception, asyncio.CancelledError) as error:
+        except BaseException as error:
             reply = Reply.failed("unreachable", f"the request was broken off: {error!r}")
         hold = home.backlog.settle(batch, reply, monotonic())
         # A wait for some topics holds up no others. One for the whole request also keeps its slot.

@@ -18,6 +18,12 @@ def are_threads() -> bool:
     return monkey is not None and bool(monkey.is_module_patched("threading"))
 
 
+def pass_to_main(ending: BaseException) -> None:
+    """A signal's handler runs in whichever greenlet is running, but is meant for the main one."""
+    if are_threads():
+        sys.modules["gevent"].get_hub().handle_system_error(type(ending), ending)
+
+
 @contextmanager
 def own_running_loop() -> Iterator[None]:
     """No other greenlet sees a loop that runs in this block, nor does the block see theirs."""

@@ -43,6 +43,8 @@ class LastingLoop(asyncio.SelectorEventLoop):
         super().__init__(self._between_turns)
         self._workers = _Workers(_MOST_WORKERS)
         self._scribe = _Workers(1)
+        self.runner: int | None = None
+        """Its thread. Under eventlet, all others also find this loop running."""
 
     def start_workers(self) -> None:
         """Call it ahead of need, since Python 3.12 starts no thread during `atexit`."""
@@ -63,6 +65,7 @@ class LastingLoop(asyncio.SelectorEventLoop):
                 written.exception(0 if earlier else _LOG_PATIENCE_S)
 
     def run_forever(self) -> None:
+        self.runner = threading.get_ident()
         with self._between_turns.working, own_running_loop():
             super().run_forever()
 
@@ -96,9 +99,10 @@ class CallersLoop(asyncio.SelectorEventLoop):
 
 def _log_aside(record: logging.LogRecord) -> bool:
     loop = asyncio._get_running_loop()
-    if isinstance(loop, LastingLoop):
+    if isinstance(loop, LastingLoop) and loop.runner == threading.get_ident():
         loop.log(record)
-    return not isinstance(loop, LastingLoop)
+        return False
+    return True
 
 
 class _Workers(Executor):

@@ -206,7 +206,15 @@ if hasattr(os, "register_at_fork"):  # Windows has no fork.
 
 
 def _run(loop: asyncio.AbstractEventLoop) -> None:
-    loop.run_forever()
+    passed_on = None
+    while True:
+        try:
+            loop.run_forever()
+            break
+        except (SystemExit, KeyboardInterrupt) as ending:
+            if ending is not passed_on:  # Each task that awaited the first raises it again.
+                passed_on = ending
+                _greenlets.pass_to_main(ending)
     # Other threads may still be waiting in `flush` or `close`.
     loop.run_until_complete(loop.shutdown_asyncgens())
     for task in asyncio.all_tasks(loop):
