@@ -1,7 +1,10 @@
 """The publisher's rules that would take a scripted server too long."""
 
 import time
+from threading import RLock
+from types import SimpleNamespace
 
+from lantern_client import _groups
 from lantern_client._backlog import Backlog
 from lantern_client._drafts import Draft
 from lantern_client._replies import Reply
@@ -49,3 +52,15 @@ def test_an_event_in_doubt_is_not_repeated_after_the_machine_has_slept(monkeypat
     monkeypatch.setattr(time, "time", lambda: later)
     batch = backlog.take(time.monotonic(), *route.request_limit())
     assert ([queue.topic for queue, _ in batch], codes) == (["a/unsent"], ["outcome_unknown"])
+
+
+def test_each_group_of_publish_all_fits_its_timeout_under_a_tight_limit(monkeypatch):
+    now, seconds_each = [0], 1  # A token's limit allows no larger event than this.
+    monkeypatch.setattr(_groups, "monotonic", lambda: now[0])
+    settings = SimpleNamespace(timeout=60, max_pending_bytes=32 << 20)
+    groups = _groups.grouped((("a/b", n) for n in range(1_000)), settings, RLock())
+    upcoming = next(groups)
+    while group := upcoming:
+        upcoming = next(groups, None)
+        assert len(group.drafts) * seconds_each < settings.timeout
+        now[0] += len(group.drafts) * seconds_each

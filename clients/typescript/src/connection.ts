@@ -193,6 +193,11 @@ export class Connection {
     this.#retryTimer = setTimeout(() => this.#open(), reconnectMs(this.#failures++));
   }
 
+  /** A new connection need not find out again that WebSockets to these addresses are blocked. */
+  learnFrom(other: Connection): void {
+    this.#fallback.startFrom(other.#fallback);
+  }
+
   async #open(): Promise<void> {
     this.#retryTimer = undefined;
     try {

@@ -173,11 +173,13 @@ export class Lantern {
   }
 
   #secondClient(): Lantern {
-    this.#second ??= this.#another({
+    if (this.#second) return this.#second;
+    this.#second = this.#another({
       onStatus: (status) => {
         if (this.#leavesToSecond(status.home)) this.#options.onStatus?.(status);
       },
     });
+    this.#second.#host.connection.learnFrom(this.#host.connection);
     return this.#second;
   }
 

@@ -80,3 +80,17 @@ test('a first socket that is only slow opens no stream', async (t) => {
   await run(60_000);
   deepEqual([seen, replica.streamsAsked], [[1], 0]);
 });
+
+test('a watch goes on when its topic is subscribed too, though WebSockets are ignored', async (t) => {
+  const { lantern, replica, handlers, run, runUntil } = served(t, 'ignored');
+  const shown: number[] = [];
+  replica.publish(TOPIC);
+  lantern.watch(TOPIC, { onValue: ({ seq }) => shown.push(seq), onNoValue() {} });
+  await runUntil('it shows a value', () => shown.length);
+
+  lantern.subscribe(TOPIC, handlers);
+  await run(1_000);
+  replica.publish(TOPIC);
+  await run(1_000);
+  deepEqual(shown, [1, 2]);
+});

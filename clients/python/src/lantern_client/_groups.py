@@ -12,7 +12,8 @@ from ._values import Receipt
 
 _GROUPS_IN_MEMORY_LIMIT = 8
 """A group leaves most of the publisher's room to other threads."""
-_FIRST_GROUP_EVENTS = 256
+_FIRST_GROUP_EVENTS = 16
+"""Each may take a second of its token's limits, and the next group is twice as large."""
 _GROUPS_PER_TIMEOUT = 8
 """A group's events share one deadline, so groups grow only while each is done long before it."""
 

@@ -63,6 +63,13 @@ export class Fallback {
     return this.#verdict === 'blocked';
   }
 
+  /** For a connection to the same addresses that has yet to open. */
+  startFrom(other: Fallback): void {
+    if (!other.isBlocked) return;
+    this.#verdict = other.#verdict;
+    this.#checkAfter(CHECK_IN_OUTAGE_MS);
+  }
+
   /** A socket has ended before its first frame. */
   unanswered(timedOut: boolean): void {
     const enough = timedOut ? TIMEOUTS_BEFORE_CHECK : FAILURES_BEFORE_CHECK;
