@@ -2,6 +2,7 @@ package lantern.node.replica;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,7 @@ final class ListedLanes {
   final List<Lane> all = new ArrayList<>();
 
   final Map<LaneId, Lane> byId = new HashMap<>();
+  private final Set<LaneId> everListed = new HashSet<>();
   private final Topology topology;
   private final Region region;
   private final Column column;
@@ -34,8 +36,6 @@ final class ListedLanes {
     this.region = region;
     this.column = column;
     this.open = open;
-    // A crash may have come between the order to narrow a list and the deletion.
-    for (var id : topology.lanes()) if (!topology.keeps(region, id.home())) delete(open.apply(id));
     topology.follow(this::relist);
   }
 
@@ -65,6 +65,9 @@ final class ListedLanes {
   }
 
   private void relist() {
+    // A crash may have come before a deletion, or the home may have been unlisted at the start.
+    for (var id : topology.lanes())
+      if (everListed.add(id) && !topology.keeps(region, id.home())) delete(open.apply(id));
     for (var lane : all) {
       if (topology.keeps(region, lane.id().home())) continue;
       byId.remove(lane.id());

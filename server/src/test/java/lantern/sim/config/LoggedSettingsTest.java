@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
@@ -246,6 +247,19 @@ class LoggedSettingsTest {
     give(shorter);
 
     assertEquals(first.retention(), files.inForce(follower).config().retention());
+  }
+
+  @Test
+  @KnownBug("unlogged-longer-time-is-forgotten")
+  void aLongerTimeThatOneReplicaHadOutlastsItsRecordAndItsFile() {
+    start(first);
+    var early = voters.getLast();
+    files.give(early, () -> files.listing(world.machines, ofHours(1)));
+    world.runFor(ofSeconds(8));
+
+    files.startWithNoRecord(early.wipe(), first);
+
+    assertEquals(ofHours(1), files.inForce(early).config().retention());
   }
 
   @Test

@@ -10,7 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import lantern.base.admission.Draft;
+import lantern.base.cluster.Residency;
+import lantern.base.config.Config;
+import lantern.base.config.ConfigRecord;
 import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
@@ -26,10 +30,34 @@ class RemovedValuesTest {
   private final World world =
       World.running(Settings.of(1, 1).withRetention(RETENTION, ofMinutes(1)), 1);
 
+  private final Machine staying = world.in(0).getFirst();
+  private final Machine leaving = world.in(1).getFirst();
+  private final ConfigFiles files = new ConfigFiles(world);
+  private final Config without = files.listing(List.of(staying), RETENTION);
+
   @Test
   void aReplicaThatDiesAsARegionIsRemovedErasesItsKeptValuesOnItsReturn() {
-    Machine staying = world.in(0).getFirst();
-    Machine leaving = world.in(1).getFirst();
+    stopBothOnceTheyHaveAValue();
+    staying.start();
+    world.runFor(ofMinutes(5));
+
+    assertEquals(List.of(), filesWithTheValue(staying));
+  }
+
+  @Test
+  void itAlsoDoesIfThatNameIsSoonAddedAgainWithAListThatBarsIt() {
+    stopBothOnceTheyHaveAValue();
+    files.start(staying, without, ConfigRecord.known(without));
+    world.runFor(ofSeconds(20));
+    var barring = new Residency(Map.of(leaving.region, Set.of()), Set.of());
+
+    files.give(staying, () -> files.listing(world.machines, RETENTION).with(barring));
+    world.runFor(ofMinutes(5));
+
+    assertEquals(List.of(), filesWithTheValue(staying));
+  }
+
+  private void stopBothOnceTheyHaveAValue() {
     var topic = world.topicsOf(world.topology.lanes(leaving.region).getFirst()).getFirst();
     var draft = new Draft(topic, SECRET.getBytes(ISO_8859_1), null, OptionalLong.empty());
     world.runFor(ofSeconds(30)).publish(leaving, List.of(draft.keptFor(3600)));
@@ -37,11 +65,7 @@ class RemovedValuesTest {
     assertTrue(filesWithTheValue(staying).stream().anyMatch(file -> file.endsWith(".heads")));
 
     leaving.kill();
-    staying.kill().ownFile = new ConfigFiles(world).listing(List.of(staying), RETENTION).topology();
-    staying.start();
-    world.runFor(ofMinutes(5));
-
-    assertEquals(List.of(), filesWithTheValue(staying));
+    staying.kill().ownFile = without.topology();
   }
 
   private static List<String> filesWithTheValue(Machine machine) {
