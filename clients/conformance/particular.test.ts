@@ -5,13 +5,14 @@ import { once } from 'node:events';
 import { createSecureServer } from 'node:http2';
 import type { AddressInfo } from 'node:net';
 import { describe, type TestContext, test } from 'node:test';
-import { ROOT, signToken } from '../test/cluster.ts';
+import WebSocket from 'ws';
+import { ROOT, signToken, until } from '../test/cluster.ts';
 import { java, output } from '../test/programs.ts';
 import { range } from '../typescript/test/fakes.ts';
 import { Adapter, outcomes, type Settings } from './adapter.ts';
 import { LIBRARIES, type Library } from './libraries.ts';
 import { PROJECT, TOPIC } from './scene.ts';
-import { ScriptedServer } from './scripted-server.ts';
+import { type Ask, ScriptedServer } from './scripted-server.ts';
 
 const JAVA_USES = 'clients/conformance/adapters/JavaUses.java';
 const bug = (name: string) => ({ todo: `known bug ${name}` });
@@ -113,6 +114,28 @@ describe('java', { concurrency: 3, skip: named('java').length === 0 }, () => {
       return server.home.store(post);
     };
     equal(await run('wait-for-all-in-listener', `${server.addresses[0]}`), '1 1');
+  });
+
+  test('a listener that was only slow gets its place from its own socket', async (t) => {
+    const server = await ScriptedServer.start(t);
+    server.emit(TOPIC, 1);
+    const held: Ask[] = [];
+    const hold = (ask: Ask) => void held.push(ask);
+    server.askSteps.push((ask) => server.serve(ask), hold, hold);
+    server.afterPostSteps = async (post) => {
+      await until('the scout has asked', () => held.length > 0);
+      return server.home.store(post);
+    };
+    const outcome = run('return-before-the-scout', `${server.addresses[0]}`);
+    const askedTwice = until('its own socket has asked too', () => held.length === 2);
+    await Promise.race([outcome, askedTwice]);
+    const [scouts, own] = held as [Ask, Ask];
+    server.serve(scouts);
+    await until('the scout has left', () => scouts.peer.socket.readyState === WebSocket.CLOSED);
+    server.emit(own.topic, 1);
+    server.serve(own);
+    server.emit(own.topic, 2);
+    equal(await outcome, 'e-2');
   });
 
   test("an event is stored though the application's executor refuses a task", async (t) => {

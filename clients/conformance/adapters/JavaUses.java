@@ -33,6 +33,7 @@ final class JavaUses {
       case "publish-trusting" -> publishTrusting(args[2], args[1]);
       case "wait-in-listener" -> System.out.println(failureOfWaiting(args[1]));
       case "wait-for-all-in-listener" -> System.out.println(seqsAfterWaitingForAll(args[1]));
+      case "return-before-the-scout" -> System.out.println(placeAfterALateScout(args[1]));
       case "publish-past-a-full-pool" -> System.out.println(seqPastARefusedTask(args[1]));
       case "publish-beside-pinned-callbacks" -> System.out.println(seqBesidePinnedCallbacks(args[1], false));
       case "wait-for-all-beside-pinned-callbacks" -> System.out.println(seqBesidePinnedCallbacks(args[1], true));
@@ -77,6 +78,19 @@ final class JavaUses {
         for (var topic : topics) publisher.publish(topic, "1").join();
       });
       return seqs.take() + " " + seqs.take();
+    }
+  }
+
+  /** The listener returns once its publish is answered, which the test delays until a scout asks. */
+  private static String placeAfterALateScout(String address) throws Exception {
+    var outcome = new CompletableFuture<String>();
+    try (var subscriber = TopicSubscriber.to(address).onTrouble(it -> { if (it.code().equals("protocol")) outcome.complete("protocol"); }).build();
+        var publisher = Publisher.to(address).build()) {
+      subscriber.subscribe(TOPIC, "0", _ -> {
+        subscriber.subscribe(TOPIC + 2, null, event -> outcome.complete(event.cursor())).started();
+        publisher.publish(TOPIC + 3, "1").join();
+      });
+      return outcome.get(60, TimeUnit.SECONDS);
     }
   }
 

@@ -9,10 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a socket open to some replica, and calls the listeners, for as long as it has topics. */
@@ -29,8 +28,6 @@ final class SocketThread extends Thread {
 
   /** Such a reason is no verdict on the token, which a stalled socket has yet to deliver. */
   private static final String NO_TOKEN = "no token was sent";
-
-  private static final long HELD_UP_MILLIS = 1_000;
 
   final List<URI> addresses;
 
@@ -87,15 +84,10 @@ final class SocketThread extends Thread {
     return true;
   }
 
-  /** Runs the step on another thread, if this one has not gone on in a second from now. */
-  void ifHeldUp(Runnable step) {
+  /** Says whether this thread has yet to go on from where it is now. */
+  BooleanSupplier isHeldHere() {
     long seen = ticks.get();
-    CompletableFuture.delayedExecutor(
-            HELD_UP_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-        .execute(
-            () -> {
-              if (ticks.get() == seen) step.run();
-            });
+    return () -> ticks.get() == seen;
   }
 
   List<TopicReader> openReaders() {

@@ -4,8 +4,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +18,19 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
     void run() throws Exception;
   }
 
+  private static final Executor IN_A_SECOND =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Thread::startVirtualThread);
+
   /** The thread of its socket, once it has one. */
   volatile @Nullable SocketThread feeder;
 
-  /** Has another socket find its place, once. The subscriber sets it. */
-  final AtomicReference<@Nullable Runnable> scouting = new AtomicReference<>();
+  /** Has another socket find its place. The subscriber sets it. */
+  volatile Runnable scouting = () -> {};
+
+  private final AtomicBoolean hasScout = new AtomicBoolean();
+
+  /** Whether its thread is still in the listener that last asked for {@link #started}. */
+  private volatile BooleanSupplier isHeldUp = () -> false;
 
   private final String topic;
   private final Consumer<SubscribeException> onError;
@@ -74,15 +85,15 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
   public CompletableFuture<Void> started() {
     var own = feeder;
     if (own != null && own.equals(Thread.currentThread()) && !started.isDone()) {
-      own.ifHeldUp(this::sendScout);
+      isHeldUp = own.isHeldHere();
+      IN_A_SECOND.execute(this::sendScout);
     }
     return new SocketFuture<>(started, () -> feeder);
   }
 
   /** A listener may be waiting for a future that depends on this one, and so for its own thread. */
   private void sendScout() {
-    var send = scouting.getAndSet(null);
-    if (send != null && !started.isDone()) send.run();
+    if (isHeldUp.getAsBoolean() && !started.isDone() && !hasScout.getAndSet(true)) scouting.run();
   }
 
   /** A reader that starts where this one would, and delivers nothing. */
@@ -97,7 +108,10 @@ abstract sealed class TopicReader implements TopicSubscription permits EventRead
     scout.started.whenComplete(
         (none, failure) -> {
           var place = scout.cursor();
-          if (failure != null) started.completeExceptionally(failure);
+          hasScout.set(false);
+          // Once its thread has gone on, that has asked for a place, which may be another.
+          if (!isHeldUp.getAsBoolean()) scout.close();
+          else if (failure != null) started.completeExceptionally(failure);
           else if (place != null) startAt(place);
         });
   }

@@ -121,7 +121,7 @@ public final class TopicSubscriber implements AutoCloseable {
 
   private TopicReader add(TopicReader reader) {
     check(reader.topic(), reader.cursor());
-    reader.scouting.set(() -> sendScoutFor(reader));
+    reader.scouting = () -> sendScoutFor(reader);
     return place(reader, false);
   }
 
