@@ -247,9 +247,10 @@ final class KnownSettings {
             long barredAt = recalled.orderedAt(home);
             boolean logLacksTheOrder = settings.orderedAt() < barredAt;
             if (logLacksTheOrder && !isWanted) return false;
-            // A later order may have undone it, so no copy goes before the log has been heard.
-            boolean wouldDeleteBlindly = region.equals(own) && !settings.exist();
-            if (logLacksTheOrder && recalled.isFirstHand(home) && !wouldDeleteBlindly) return false;
+            // A newer log may be a new home's. A home must not send while it waits to hear its own.
+            boolean isLogOlder =
+                settings.version() < barredAt && (settings.exist() || home.equals(own));
+            if (isLogOlder && recalled.isFirstHand(home)) return false;
             boolean awaitsAnOrder =
                 home.equals(own)
                     ? !settings.exist() && !record.isKnown()

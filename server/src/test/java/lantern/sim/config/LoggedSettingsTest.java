@@ -233,6 +233,30 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void oneThatRecallsAFormerLogBarsNobodyFromTheNewOne() {
+    start(first);
+    var narrow = first.with(nowhere);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    var sleeper = world.machines.get(3);
+    var answers = files.silence(sleeper);
+    world.judge.historyIsLost = true;
+    var rest = Stream.concat(voters.stream(), Stream.of(abroad)).toList();
+    rest.forEach(Machine::wipe);
+    files.forgetLog(home);
+    // For the judge, this stands for the order that removed the home and its list.
+    files.apply(first, List.of());
+    rest.forEach(it -> files.startWithNoRecord(it, first));
+    world.runFor(ofSeconds(30));
+    assertTrue(files.logged(home).allows(abroad.region));
+
+    answers.run();
+    world.runFor(ofSeconds(15));
+
+    rest.forEach(it -> assertEquals(first, files.inForce(it).config()));
+  }
+
+  @Test
   void anOrderThatNeverCommitsShortensNoTimeUnderALaterFile() {
     start(first);
     var shorter = files.listing(world.machines, ofMinutes(5));
