@@ -6,6 +6,6 @@
 
 **Likely cause.** A replica waits for its neighbours after its own start, but not after a lane's. Neither status listed the lane yet, so each took itself for the only keeper.
 
-**Tried, and not kept.** A replica left a lane that was added while it ran free for 250 ms. That seed then passed. But a scenario in which three replicas get a lane together passed with and without the wait. And on a later build, `residency` seeds 18 and 27 broke "no list widens before an order" with the wait, and passed without it. That was not traced.
+**Tried, and not kept.** A replica left a lane that was added while it ran free for 250 ms. That seed then passed. But a scenario in which three replicas get a lane together passed with and without the wait. And on a later build, `residency` seeds 18 and 27 broke "no list widens before an order" with the wait, and passed without it. That could not be repeated, since neither that build nor its wait was kept. With the wait written again, seeds 18, 27 and 18 others that change the lists passed at `cd7f58f7`, and ten of them at `92bc5d30`. `3fd566a3` soon afterwards mended that very check, which had counted an assumed record as an order that was carried out. That is only a guess at the cause.
 
 **Test.** None shows it yet.
