@@ -444,6 +444,8 @@ public final class Lane {
   public boolean apply() {
     if (!isKept()) return false;
     index.startOverIfUnfit();
+    // Damage to idle heads shows only when one is read, which may be long after opening.
+    if (index.mayStartOver() && hasLostItsHeads()) dropUnusable("an operator has given it up");
     dropIfFlawedAndForeign();
     noteApplied();
     noteIfStuck();

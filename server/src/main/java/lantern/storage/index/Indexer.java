@@ -43,7 +43,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Indexer.class.getName());
   static final int RESTORE_READ_BYTES = 1 << 20;
 
-  /** An operator makes it. It holds for one start. */
+  /** An operator makes it. It holds for one run of the process, and one loss of the lane. */
   private static final String START_OVER_FILE = "start-over";
 
   /** What the lanes of a replica have in common. */
@@ -403,6 +403,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   @Override
   public void clear() {
+    mayStartOver = false;
     replace(laneFiles.newHistory(new TopicHeads(), 0));
   }
 
