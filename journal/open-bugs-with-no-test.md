@@ -20,14 +20,11 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A lost zone's or region's viewers take 35 and 98 s to move, and storms take too long | [Full-scale runs](the-harder-target.md) | They take that many machines. Only a page's back-off has a test, in `full-replicas.test.ts` |
 | A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer. Four simulated starts, whose threads waited 150 to 500 ms for about 2 s, refused nothing |
 | Five regions fell far behind on oversold hosts | [Full-scale runs](five-region-runs.md), with no control | No cause was found. `starved-heir-keeps-its-lane` is a suspect, and has a test |
-| Python's first event in `atexit`, and its other classes after the main thread | [The fix for `Publisher`](bugs/python-fails-once-main-has-returned.md) leaves them | Two drafts were not seen to fail for that reason. The first needs Python 3.12 |
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
-| A Java listener hangs in `allOf(started())` | [The fix for the direct wait](bugs/java-listener-waits-for-its-own-thread.md) | The same |
-| A config file deletes before an order | Seed 771005 of `settings`, near fa7d11c6 | It has not been traced |
 | A list widens with no order | Seeds 18 and 27 of `residency`, near cd7f58f7, if a replica waits 250 ms before it takes a new lane. In 27, a barred replica read a file that admitted its region, and put that in force | The same |
 | [A new lane has two pullers](bugs/new-lane-has-two-pullers.md) | Seed 18 of `residency` at 2f829f6e | Later commits shifted its timing |
+| Two pullers or a second copy while lists or regions change | Seeds 940022 and 940027 of `settings` at 66c8bc20, and 950010 and 950150 near 76a59e59 | They were not traced, and each build draws another world from a seed |
 | [A rolling restart fails publishes on starved hosts](bugs/cold-neighbours-fail-a-rollout.md) | Two runs of `scripts/operations-run` on four cores | Its scenario failed only by chance |
-| What is left of [restored voters](bugs/restore-undoes-members-add.md) | Its fix leaves one case | None has been written yet |
 | [A doubted certificate](bugs/status-doubts-a-working-certificate.md) | A model's run on real processes | The same files are an outage if clients trust the new authority, and no replica can tell |
 
 ## Tests that show less than was seen
