@@ -14,11 +14,8 @@ import lantern.base.log.Lane;
 import lantern.base.topic.Freshness.Standing;
 
 /**
- * Carries the age of each home's copy across a restart. A region that restarts in a cut has nobody
- * to ask, and a copy of unknown age is served to no token that can be revoked.
- *
- * <p>Its own home has an age only while that is cut off. A replica that left a working home, and
- * comes back alone, may have missed revocations that the rest of its region has.
+ * Carries the age of each other home's copy across a restart. A region that restarts in a cut has
+ * nobody to ask, and a copy of unknown age is served to no token that can be revoked.
  */
 public final class CopyAges {
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
@@ -71,10 +68,7 @@ public final class CopyAges {
     if (nowNanos - reviewAtNanos < 0) return;
     reviewAtNanos = nowNanos + REVIEW_NANOS;
     for (var home : lanes.stream().map(lane -> lane.id().home()).distinct().toList()) {
-      var standing = standingOf.apply(home);
-      if (standing.asOfNanos().isEmpty()) continue;
-      if (!home.equals(own) || standing.cutOff()) note(home, standing.asOfNanos().getAsLong());
-      else forget(home);
+      if (!home.equals(own)) standingOf.apply(home).asOfNanos().ifPresent(it -> note(home, it));
     }
   }
 
@@ -100,10 +94,6 @@ public final class CopyAges {
     if (earlier.size() >= KEPT_OF_A_HOME) next.remove(earlier.getFirst());
     next.add(new Age(home.name(), asOfNanos, lanesOf(home).stream().map(CopyAges::reach).toList()));
     ages = List.copyOf(next);
-  }
-
-  private void forget(Region home) {
-    ages = ages.stream().filter(age -> !age.home.equals(home.name())).toList();
   }
 
   private static Reach reach(Lane lane) {

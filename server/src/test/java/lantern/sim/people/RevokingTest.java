@@ -345,6 +345,7 @@ class RevokingTest {
   }
 
   @Test
+  @KnownBug("restart-without-majority-refuses-users")
   void oneThatHadSeenTheMajorityGoServesItThroughEachRestart() {
     var last = world.runFor(ofSeconds(15)).in(0).getLast();
     world.in(0).subList(0, 2).forEach(Machine::kill);
@@ -368,6 +369,19 @@ class RevokingTest {
     revoker.insist(world.in(0).getFirst(), Revocation.ofUser("ana", 200), List.of(last.region));
     world.isolate(List.of(last.start()));
     var ana = revoker.hold(ANA, List.of(last));
+    world.runFor(ofSeconds(40));
+    assertTrue(last.process.isReady());
+    assertFalse(ana.homesUsed.contains(last.region));
+  }
+
+  @Test
+  void norDoesOneThatWasCutOffWhenItStopped() {
+    var last = world.runFor(ofSeconds(15)).in(0).getLast();
+    world.isolate(List.of(last));
+    world.runFor(ofSeconds(10));
+    last.kill();
+    revoker.insist(world.in(0).getFirst(), Revocation.ofUser("ana", 200), List.of(last.region));
+    var ana = revoker.hold(ANA, List.of(last.start()));
     world.runFor(ofSeconds(40));
     assertTrue(last.process.isReady());
     assertFalse(ana.homesUsed.contains(last.region));

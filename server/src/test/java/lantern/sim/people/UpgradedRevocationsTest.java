@@ -161,6 +161,29 @@ class UpgradedRevocationsTest {
     }
   }
 
+  @Test
+  @KnownBug("reboots-before-upgrade-void-tokens")
+  void homesThatRebootedInTurnBeforeTheUpgradeAndAreRestoredInTurnVoidNothing() {
+    try (var other = new World(Settings.of(1, 1), 1)) {
+      var all = new Revoker(other);
+      other.machines.forEach(it -> it.release = older.release);
+      other.orders.keepGiving();
+      other.settle().runFor(ofSeconds(30));
+      for (var machine : other.machines) {
+        machine.cutPower();
+        other.settle().runFor(ofSeconds(10));
+      }
+      for (var machine : other.machines)
+        machine.kill().release = new Levels.Release(FeatureLevel.NEWEST, ofSeconds(1));
+      for (var machine : other.machines) {
+        other.settle().runFor(ofSeconds(30)).judge.excuseLoss(machine.region);
+        machine.restore(machine.kill().snapshot()).start();
+      }
+      var good = all.hold(token("bo", null, 20), other.runFor(ofSeconds(20)).machines);
+      other.runUntil("it is served", good::hasEveryTopic);
+    }
+  }
+
   private void upgrade() {
     for (var machine : world.machines) {
       machine.kill().release = new Levels.Release(FeatureLevel.NEWEST, ofSeconds(20));
