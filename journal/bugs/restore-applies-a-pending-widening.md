@@ -17,4 +17,4 @@
 
 **Cost.** A line of the record grows by 11 bytes. Suppose that most of a home is started on the folders of a drill that had narrowed its list. The regions that this bars now need an order to be admitted again, even once the real folders are back.
 
-**What is left.** If every replica that recalls the order has been down at once, nothing is first-hand. A barred region that is itself restored with an old file, beside a home with an old file, is then fed. That cannot be told from a drill's folder in a sound cluster. It is also fed if the restored log commits a longer time or a new region before that region has heard of the bar.
+**What is left.** If every replica that recalls the order has been down at once, nothing is first-hand. A barred region that is itself restored with an old file, beside a home with an old file, is then fed. That cannot be told from a drill's folder in a sound cluster. It is also fed if the restored log commits a longer time or a new region before that region has heard of the bar. The marked tests are `andIfEveryOtherReplicaHasRestartedToo` and `andIfTheRestoredLogHasSinceTakenALongerTime`.

@@ -178,6 +178,40 @@ class LoggedSettingsTest {
   }
 
   @Test
+  @KnownBug("restore-applies-a-pending-widening")
+  void andIfEveryOtherReplicaHasRestartedToo() {
+    start(first);
+    var narrow = first.with(nowhere);
+    var restore = backUp(Stream.concat(voters.stream(), Stream.of(abroad)).toList(), first);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    world.machines.forEach(Machine::kill);
+    files.start(world.machines.get(3), narrow);
+
+    files.forgetLog(home);
+    restore.run();
+
+    assertFalse(abroad.running().keeps(home));
+  }
+
+  @Test
+  @KnownBug("restore-applies-a-pending-widening")
+  void andIfTheRestoredLogHasSinceTakenALongerTime() {
+    start(first);
+    var narrow = first.with(nowhere);
+    var restoreHome = backUp(voters, files.listing(world.machines, ofHours(1)));
+    var restoreAbroad = backUp(List.of(abroad), first);
+    give(narrow);
+    files.applyUntilDone(narrow);
+
+    files.forgetLog(home);
+    restoreHome.run();
+    restoreAbroad.run();
+
+    assertFalse(abroad.running().keeps(home));
+  }
+
+  @Test
   void anOrderThenAdmitsThatRegionForGoodThoughOneThatRecallsTheBarMissesIt() {
     restoreTwoRegionsAndTheirFilesFromBeforeANarrowing();
     give(first);
