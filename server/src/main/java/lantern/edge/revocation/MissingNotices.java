@@ -2,6 +2,7 @@ package lantern.edge.revocation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.OptionalLong;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
 import lantern.base.revoked.RegisterPage;
@@ -28,6 +29,9 @@ final class MissingNotices {
   /** The home's last, by its latest answer. */
   private @Nullable Cursor sent;
 
+  /** While the copy lacks some that were fetched, how many rows the table had had before those. */
+  private OptionalLong addedBeforeFetching = OptionalLong.empty();
+
   private @Nullable Outcome answer;
   private long countedNanos;
   private long askedNanos;
@@ -42,6 +46,11 @@ final class MissingNotices {
 
   /** Takes the head of the notices in the process's own copy. */
   void noteCopy(Cursor head) {
+    advanceTo(head);
+    if (head.equals(taken)) addedBeforeFetching = OptionalLong.empty();
+  }
+
+  private void advanceTo(Cursor head) {
     if (!head.epoch().equals(taken.epoch()) || head.seq() > taken.seq()) taken = head;
   }
 
@@ -73,7 +82,14 @@ final class MissingNotices {
 
   /** The process may lack any notice of a history that it has not seen. */
   boolean areSome() {
-    return sent != null && (!sent.epoch().equals(taken.epoch()) || sent.seq() > taken.seq());
+    return sent != null
+        && (!sent.epoch().equals(taken.epoch()) || sent.seq() > taken.seq() || hasDroppedSome());
+  }
+
+  /** A row that the table drops is looked up in the copy, which may not have it yet. */
+  private boolean hasDroppedSome() {
+    return addedBeforeFetching.isPresent()
+        && !all.recent.hasAllAfter(addedBeforeFetching.getAsLong());
   }
 
   /** No home takes revocations yet. A process that has just started may say so wrongly. */
@@ -96,9 +112,13 @@ final class MissingNotices {
   }
 
   private void take(RegisterPage page, Cursor after) {
+    long added = all.recent.added();
     page.revocations().forEach(all::take);
-    if (page.epoch().equals(after.epoch()) && page.epoch().equals(taken.epoch()))
-      noteCopy(new Cursor(page.epoch(), page.through()));
+    if (page.epoch().equals(after.epoch()) && page.epoch().equals(taken.epoch())) {
+      if (page.through() > taken.seq() && addedBeforeFetching.isEmpty())
+        addedBeforeFetching = OptionalLong.of(added);
+      advanceTo(new Cursor(page.epoch(), page.through()));
+    }
     count(new Cursor(page.epoch(), page.last()));
   }
 

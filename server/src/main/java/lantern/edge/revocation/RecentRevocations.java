@@ -16,12 +16,14 @@ final class RecentRevocations {
   private long lackedOfUsers;
   private long lackedOfTokens;
   private boolean hasOverflowed;
+  private long added;
 
   RecentRevocations(long maxBytes) {
     this.maxRows = maxBytes / ROW_BYTES;
   }
 
   void add(Revocation revocation) {
+    added++;
     var key = revocation.key();
     rows.putLast(key, Math.max(revocation.before(), before(key)));
     if (rows.size() <= maxRows) return;
@@ -32,6 +34,16 @@ final class RecentRevocations {
 
   boolean hasOverflowed() {
     return hasOverflowed;
+  }
+
+  /** How many have ever been added. */
+  long added() {
+    return added;
+  }
+
+  /** Whether it surely still has each row that came after so many had been added. */
+  boolean hasAllAfter(long count) {
+    return !hasOverflowed || added - count <= maxRows;
   }
 
   /** 0 if it has no row. */

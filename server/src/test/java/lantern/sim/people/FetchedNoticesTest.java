@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import lantern.KnownBug;
 import lantern.base.revoked.Revocation;
 import lantern.sim.Revoker;
 import lantern.sim.Settings;
@@ -28,7 +27,6 @@ class FetchedNoticesTest {
   }
 
   @Test
-  @KnownBug("fetched-notices-overflow")
   void soDoThoseThatItsTableHasDropped() {
     revoker.recentBytes = 200;
     play();
