@@ -10,10 +10,13 @@ import java.util.stream.LongStream;
 public final class Figures {
   private static final boolean IS_STRICT = "fail".equals(System.getProperty("knownBugs"));
 
+  private final long first;
   private final long[] sorted;
 
   public Figures(LongStream figures) {
-    sorted = figures.sorted().toArray();
+    sorted = figures.toArray();
+    first = sorted[0];
+    Arrays.sort(sorted);
   }
 
   /**
@@ -22,6 +25,11 @@ public final class Figures {
    */
   public static Figures of(int seeds, LongUnaryOperator figureOfSeed) {
     return new Figures(LongStream.rangeClosed(1, seeds).map(figureOfSeed));
+  }
+
+  /** The figure of seed 1. */
+  public long first() {
+    return first;
   }
 
   public long median() {

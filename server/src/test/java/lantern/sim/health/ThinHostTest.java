@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import lantern.sim.Feeds;
@@ -169,6 +170,12 @@ class ThinHostTest {
   @Test
   void whateverTheSeed() {
     for (long seed = 1; seed <= 16; seed++) assertEquals(0, secondsWithLanesMoved(seed, 100));
+  }
+
+  @Test
+  @KnownBug("thin-link-moves-lanes")
+  void alsoOnTheFirstSeedIfTheLinkHasNoQueue() {
+    assertEquals(0, secondsWithLanesMoved(1, 0));
   }
 
   private long secondsWithLanesMoved(long seed, int queueMillis) {

@@ -41,8 +41,10 @@ class HealingTest {
 
   @Test
   void withRoomToSpareNewEventsWaitLittleLongerThanTheBacklogTakes() {
-    Figures.of(5, seed -> p99AfterCut(seed, 5, 5))
-        .assertBelow(SHORT_CUT_MILLIS, SHORT_CUT_MILLIS + 400);
+    var millis = Figures.of(5, seed -> p99AfterCut(seed, 5, 5));
+
+    millis.assertBelow(SHORT_CUT_MILLIS, SHORT_CUT_MILLIS + 400);
+    assertBelow(SHORT_CUT_MILLIS, millis.first());
   }
 
   @Test

@@ -167,7 +167,9 @@ class ResidencyTest {
     long seq = world.judge.head(topic);
     assertFalse(world.runFor(ofSeconds(15)).judge.hasExpired(topic, seq));
     heal.run();
-    world.runUntil("it expires", () -> world.judge.hasExpired(topic, seq));
+    assertTrue(
+        world.time.run(ofSeconds(40).toNanos(), () -> world.judge.hasExpired(topic, seq)),
+        "it expires");
   }
 
   @Test
@@ -217,8 +219,11 @@ class ResidencyTest {
     assertTrue(judge.filesOf(HOME, in(UNLISTED)).stream().anyMatch(it -> it.startsWith("index/")));
     world.machines.forEach(Machine::kill);
     world.restrict(NARROW).settle();
-    world.runUntil(
-        "they are deleted", () -> volume.paths().stream().noneMatch(it -> it.contains("/lisbon.")));
+    assertTrue(
+        world.time.run(
+            ofSeconds(40).toNanos(),
+            () -> volume.paths().stream().noneMatch(it -> it.contains("/lisbon."))),
+        "they are deleted");
   }
 
   @Test

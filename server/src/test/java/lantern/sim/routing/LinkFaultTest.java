@@ -129,7 +129,10 @@ class LinkFaultTest {
 
   @Test
   void theOnlyLinkLosesOneInTwoHundred() {
-    Figures.of(5, this::p99WithLoss).assertBelow(300, 600);
+    var millis = Figures.of(5, this::p99WithLoss);
+
+    millis.assertBelow(300, 600);
+    assertBelow(300, millis.first());
   }
 
   private long p99WithLoss(long seed) {
@@ -177,7 +180,10 @@ class LinkFaultTest {
 
   @Test
   void aVeryThinLinkWithALargeBacklogIsKeptBusy() {
-    Figures.of(7, this::bytesOverAVeryThinLink).assertAbove(20 * 50_000 / 3, 20 * 50_000 / 4);
+    var bytes = Figures.of(7, this::bytesOverAVeryThinLink);
+
+    bytes.assertAbove(20 * 50_000 / 3, 20 * 50_000 / 4);
+    assertTrue(bytes.first() > 20 * 50_000 / 3, bytes.first() + " bytes");
   }
 
   private long bytesOverAVeryThinLink(long seed) {

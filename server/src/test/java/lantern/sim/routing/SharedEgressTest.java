@@ -29,7 +29,10 @@ class SharedEgressTest {
   }
 
   private static void assertOthersStayLive(long egressRate) {
-    Figures.of(5, seed -> worstLagOfOthers(seed, egressRate)).assertBelow(1250, 2500);
+    var millis = Figures.of(5, seed -> worstLagOfOthers(seed, egressRate));
+
+    millis.assertBelow(1250, 2500);
+    RoutingTest.assertBelow(1250, millis.first());
   }
 
   private static long worstLagOfOthers(long seed, long egressRate) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
@@ -46,17 +47,28 @@ class SameAnswersTest {
 
   @Test
   void throughResetsExpiryEpochsLoadAndMoves() {
-    LongStream.rangeClosed(1, Long.getLong("seeds", 9)).parallel().forEach(this::run);
+    assertSameAnswers(SameAnswersTest::keepingNoPages);
+  }
+
+  @Test
+  void alsoWithTheUsualLimits() {
+    assertSameAnswers(UnaryOperator.identity());
+  }
+
+  private void assertSameAnswers(UnaryOperator<IndexLimits> limits) {
+    LongStream.rangeClosed(1, Long.getLong("seeds", 9))
+        .parallel()
+        .forEach(seed -> run(seed, limits));
     for (var kind : List.of("SUBSCRIBED", "EXPIRED", "REQUESTED", "UNKNOWN_CURSOR")) {
       assertTrue(equalAnswers.getOrDefault(kind, 0L) >= 100, "compared: " + equalAnswers);
     }
   }
 
-  private void run(long seed) {
+  private void run(long seed, UnaryOperator<IndexLimits> limits) {
     var shape = seed % 3 == 0 ? Settings.of(1, 3) : Settings.of(1, 4).inColumns();
     var settings = shape.withLanes(2).withRetention(ofSeconds(4), ofMinutes(30));
     try (var world = new World(settings, seed)) {
-      world.indexLimits = keepingNoPages(world.indexLimits);
+      world.indexLimits = limits.apply(world.indexLimits);
       var trial = new Trial(world.settle(), seed % 3 == 2);
       for (int round = 0; round < 12; round++) trial.round();
       world.runFor(ofSeconds(10));
