@@ -45,3 +45,36 @@ A model that wrote none of the changes read the tests, judges and mutants from b
 ## The manual's caveats
 
 `docs/left-to-you.md` has gained none since 0.6.0 that the known issues lack. `docs/epochs.md` has gained one: a seal misses a snapshot that was restored once before, if its holder came only afterwards. That belongs to `seals-miss-some-rollbacks`, and so does a rollback that 16 recoveries have followed, which only the design names. Neither has a test.
+
+## Changes from 66c8bc20 to a490a989
+
+Another model, which wrote none of them, read these. No mutant was dropped. It ran none of the mutants in this section.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `SettingsJudge`, at a start on an empty folder | **Weaker** | Such a replica may now start with less `retention` than its neighbour has in force, though nobody ordered that. It is still held against its home's log. The reason is fair, and a test marked `unlogged-longer-time-is-forgotten` shows the gap |
+| Java's "callbacks that keep every carrier thread hold up no publish" | **Looser in time** | It has 30 s, and had 10 s while it was marked. Its bug is a deadlock, which fails either way. It now uses a token too |
+| `CopiedRevocationsTest.theSameStepsAfterAMerePowerCutVoidNothing` | Same assertion, but **newly marked** | The product got worse here, in exchange for its twin, which lost its mark and gained an assertion |
+| "An event whose keep is not ready fails no other topic" | As strict of the libraries, but an easier scene | The stand-in follows the mended server. `OwnersTest` and `OlderReplicaTest` hold the server to that. No test shows a library beside a 0.6.0 process, which still refuses the whole request |
+| `StrayTest.orFromWhenItHadShrunkToOneWhichThenVotesAlone` | As strict | Its assertions stay. `SharedFlawTest.norDoesOneFromWhenItHadShrunk` has a restore with no vouch |
+| `RecoveryTest.norShouldItKeepExpiredEvents`, still marked | As strict | It allows a second round of expiry, which a sound folder needs too. It gained a control and a restart |
+| `outbox.test.ts`, an edit over `bytes_per_s` | As strict | It first lets the relay settle, so that no other reset stands in for the one that it tests |
+| `twoEmptyFoldersApplyNoPendingNarrowingBeforeTheThirdAnswers`, which is new | As strict | It first emptied the folders in turn. That scene was run again, and passes |
+| Python's first event at exit, and its tests of gevent and logging | Stricter | A refusal and a missing gevent no longer pass, and two marks are gone |
+| Python's stand-in replica | As strict | It gives the old topic the same frames, and also answers `unsubscribe` |
+| `GatewayNameTest`, `UpgradeRun`, `InForceQuestionsTest` | As strict | Each expects other exact text or fields |
+| `EventTimesTest`, `UpgradedRevocationsTest`, `LoggedSettingsTest` | Stricter | Each lost a mark |
+| `RostersTest`, `OrderedListsTest`, `RemovedValuesTest`, `OlderReplicaTest`, `SharedFlawTest`, `PendingEventsTest`, `outbox-rights.test.ts`, the burst in `publisher.test.ts` | As strict | Code moved |
+| Mutants in `copied-revocations`, `owners`, `residency`, `settings` and `wire` whose text changed | As strict | Each breaks the same rule in the new code |
+| The mutant "An order that a restored log lacks still bars a region" | As strict | It has the same mutation and another scenario. The old scenario is still a test |
+
+## Six arguments that no safe fix exists
+
+| Bug | It shows | Why |
+|---|---|---|
+| [`outage-and-restores-void-tokens`](bugs/outage-and-restores-void-tokens.md) | No safe fix | The bytes are the same, so sparing the good token revives the revoked one. But the twin takes unmarked snapshots of every home, and `rebuilt-homes-inherit-a-rollback` settles the same choice the other way |
+| [`reboot-in-a-cut-refuses-tokens`](bugs/reboot-in-a-cut-refuses-tokens.md) | No safe fix | The twin has a test. It too takes unmarked snapshots, so the argument holds only if a revocation must outlast that mistake |
+| [`moved-folder-voids-tokens`](bugs/moved-folder-voids-tokens.md) | No safe fix from the folder alone | The operator's word would be a fix, at the cost of an option that can be wrong |
+| [`future-iat-works-later`](bugs/future-iat-works-later.md) | No fix for a token that is first shown late. Only a cost for the rest | The title's token was shown early, so it has no such twin. Remembering it would help, at least in that process. A later `before` costs a promised 400 |
+| [`cut-off-replica-takes-revoked-orders`](bugs/cut-off-replica-takes-revoked-orders.md) | Only a cost | The twin is real, but refusing both is safe. Operators would need a token with no `sub` and no `jti` for a repair, which 0.6.0 did not ask of them |
+| [`lone-machine-loses-publishes`](bugs/lone-machine-loses-publishes.md) | Only a cost, in the marked case | A fix passed that test, and was taken back since it stops a home between two steps of a guide. With its own file the machine does look like a new region of one, and no fix is possible short of forbidding those |

@@ -11,3 +11,5 @@
 **Fix.** The parent is blamed only if its whole round trip is also 20 ms longer than the neighbour's.
 
 **Test.** `ThinHostTest#whateverTheSeed`.
+
+**What is left.** On a link with no queue, lanes still moved in one seed of 16, for 11 s of 20. A model found that while [putting an eased check back](../checks-that-were-eased.md). The cause was not traced, and no fix was tried. `ThinHostTest#alsoOnTheFirstSeedIfTheLinkHasNoQueue` is marked.
