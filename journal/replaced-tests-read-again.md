@@ -46,15 +46,16 @@ A model that wrote none of the changes read the tests, judges and mutants from b
 
 `docs/left-to-you.md` has gained none since 0.6.0 that the known issues lack. `docs/epochs.md` has gained one: a seal misses a snapshot that was restored once before, if its holder came only afterwards. That belongs to `seals-miss-some-rollbacks`, and so does a rollback that 16 recoveries have followed, which only the design names. Neither has a test.
 
-## Changes from 66c8bc20 to a490a989
+## Changes from 66c8bc20 to 1cf1c1b7
 
-Another model, which wrote none of them, read these. No mutant was dropped. It ran none of the mutants in this section.
+Another model, which wrote none of them, read these. It ran none of the mutants in this section. No mutant from before 66c8bc20 was dropped.
 
 | Change | Verdict | Why |
 |---|---|---|
 | `SettingsJudge`, at a start on an empty folder | **Weaker** | Such a replica may now start with less `retention` than its neighbour has in force, though nobody ordered that. It is still held against its home's log. The reason is fair, and a test marked `unlogged-longer-time-is-forgotten` shows the gap |
 | Java's "callbacks that keep every carrier thread hold up no publish" | **Looser in time** | It has 30 s, and had 10 s while it was marked. Its bug is a deadlock, which fails either way. It now uses a token too |
 | `CopiedRevocationsTest.theSameStepsAfterAMerePowerCutVoidNothing` | Same assertion, but **newly marked** | The product got worse here, in exchange for its twin, which lost its mark and gained an assertion |
+| `RevokingTest.oneThatHadSeenTheMajorityGoServesItThroughEachRestart`, which is new | Same assertions, but **newly marked** | Its fix let revoked tokens read, and was taken back. That fix's two mutants went with its code, and a new test shows the leak |
 | "An event whose keep is not ready fails no other topic" | As strict of the libraries, but an easier scene | The stand-in follows the mended server. `OwnersTest` and `OlderReplicaTest` hold the server to that. No test shows a library beside a 0.6.0 process, which still refuses the whole request |
 | `StrayTest.orFromWhenItHadShrunkToOneWhichThenVotesAlone` | As strict | Its assertions stay. `SharedFlawTest.norDoesOneFromWhenItHadShrunk` has a restore with no vouch |
 | `RecoveryTest.norShouldItKeepExpiredEvents`, still marked | As strict | It allows a second round of expiry, which a sound folder needs too. It gained a control and a restart |
@@ -63,7 +64,7 @@ Another model, which wrote none of them, read these. No mutant was dropped. It r
 | Python's first event at exit, and its tests of gevent and logging | Stricter | A refusal and a missing gevent no longer pass, and two marks are gone |
 | Python's stand-in replica | As strict | It gives the old topic the same frames, and also answers `unsubscribe` |
 | `GatewayNameTest`, `UpgradeRun`, `InForceQuestionsTest` | As strict | Each expects other exact text or fields |
-| `EventTimesTest`, `UpgradedRevocationsTest`, `LoggedSettingsTest` | Stricter | Each lost a mark |
+| `EventTimesTest`, `UpgradedRevocationsTest`, `LoggedSettingsTest`, `FetchedNoticesTest` | Stricter | Each lost a mark |
 | `RostersTest`, `OrderedListsTest`, `RemovedValuesTest`, `OlderReplicaTest`, `SharedFlawTest`, `PendingEventsTest`, `outbox-rights.test.ts`, the burst in `publisher.test.ts` | As strict | Code moved |
 | Mutants in `copied-revocations`, `owners`, `residency`, `settings` and `wire` whose text changed | As strict | Each breaks the same rule in the new code |
 | The mutant "An order that a restored log lacks still bars a region" | As strict | It has the same mutation and another scenario. The old scenario is still a test |
