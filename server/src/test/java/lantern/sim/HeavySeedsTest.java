@@ -1,9 +1,14 @@
 package lantern.sim;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.function.Executable;
 
 /** Worlds whose trouble outlasts its cause. */
 @EnabledIfSystemProperty(
@@ -36,6 +41,28 @@ class HeavySeedsTest {
   @KnownBug("spike-outlasts-its-cause")
   void aHomeRefusesPromptlyInASpikeAndIsWellSoonAfterIt() {
     for (long seed = 1; seed <= 40; seed++) Spike.run(seed);
+  }
+
+  @Test
+  @KnownBug("list-widens-in-rare-seeds")
+  void noListWidensWithoutItsOrder() {
+    assertAll(amendments(960080, 960147, 960186));
+  }
+
+  @Test
+  @KnownBug("file-deletes-in-rare-seeds")
+  void noFileDeletesWithoutAnOrder() {
+    assertAll(amendments(960029, 960056, 960116));
+  }
+
+  @Test
+  @KnownBug("second-copies-while-settings-change")
+  void eachLaneEntersOnceWhileSettingsChange() {
+    assertAll(amendments(960016, 960100));
+  }
+
+  private static Stream<Executable> amendments(long... seeds) {
+    return LongStream.of(seeds).mapToObj(seed -> () -> Amendments.run(seed));
   }
 
   @Test
