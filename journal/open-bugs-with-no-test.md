@@ -21,7 +21,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer. Four simulated starts, whose threads waited 150 to 500 ms for about 2 s, refused nothing |
 | Five regions fell far behind on oversold hosts | [Full-scale runs](five-region-runs.md), with no control | No cause was found. `starved-heir-keeps-its-lane` is a suspect, and has a test |
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
-| A list widens with no order | Seeds 18 and 27 of `residency`, near cd7f58f7, if a replica waits 250 ms before it takes a new lane. In 27, a barred replica read a file that admitted its region, and put that in force | The same |
+| A list widens with no order, which may be `list-widens-in-rare-seeds` | Seeds 18 and 27 of `residency`, near cd7f58f7, if a replica waits 250 ms before it takes a new lane. In 27, a barred replica read a file that admitted its region, and put that in force | It did not come back when that wait was written again |
 | [A new lane has two pullers](bugs/new-lane-has-two-pullers.md) | Seed 18 of `residency` at 2f829f6e | Later commits shifted its timing |
 | [A rolling restart fails publishes on starved hosts](bugs/cold-neighbours-fail-a-rollout.md) | Two runs of `scripts/operations-run` on four cores | Its scenario failed only by chance |
 | [A doubted certificate](bugs/status-doubts-a-working-certificate.md) | A model's run on real processes | The same files are an outage if clients trust the new authority, and no replica can tell |

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.function.Executable;
 
-/** Worlds whose trouble outlasts its cause. */
+/** Whole worlds that have failed, and that take too long for CI. */
 @EnabledIfSystemProperty(
     named = "knownBugs",
     matches = "fail",
