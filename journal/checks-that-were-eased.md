@@ -7,6 +7,7 @@ Between 0.5.0 and 0.6.0, 34 checks became weaker. A model that had eased none of
 | Check | Now |
 |---|---|
 | A revoked token's open subscription is judged though its lag is unknown | `TokenHolder` judges every delivery |
+| Ann's late token is not used for Bob | `token-owners.test.ts` requires that a bare JWT whose `sub` names neither is refused |
 | One sound disk outvotes a stray while it still runs | `StrayTest.norIfItIsStillRunning` |
 | The mutants of an unformed machine's majority, and of the level in the logs | Both are listed again |
 | A crowded home has room again in 3 minutes | `CrowdedDiskTest.andTheHomeIsSoonWellAfterIt` has no mark |
@@ -44,7 +45,6 @@ Between 0.5.0 and 0.6.0, 34 checks became weaker. A model that had eased none of
 
 | Check | How |
 |---|---|
-| Ann's late token is not used for Bob | It holds only for `{user, jwt}`. For a bare JWT whose `sub` names neither, [no test is marked](bugs/guard-misses-late-token.md) |
 | `live` at Sydney's real distance, in `ClusterTest` and `browser.test.ts` | The links are shortened first. Only the simulator has the full distance |
 | `DamageTest`: a home of one loses old segments at any moment | It waits for a checkpoint. The old scene fails, since the lane is dropped. A second test requires a new epoch there |
 | The first answer, in the tests of residency and support | `jsonCall` repeats every `not_ready`. Two more files now use it |

@@ -26,3 +26,5 @@ An application could build the pair from two stores, and put the new user beside
 | Keep the guess, and warn once when a page has had two users | Chosen. The manual lists the guess under what is left to the user |
 
 **Tests.** `user-tokens.test.ts`, and "a token with its user needs no sub" in `react-orders.test.ts`, which plays every order in Chromium. The marked test in `token-owners.test.ts` now asserts the guess that the manual describes.
+
+**After 0.6.0.** The first option was taken after all, with an upgrade step. `token-owners.test.ts` asserts the refusal.
