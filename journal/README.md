@@ -10,6 +10,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Settings in the log](settings-in-the-log.md)
 - [Mutants that survived](mutants-that-survived.md)
 - [Replaced tests, read again](replaced-tests-read-again.md)
+- [What the fixes since 0.6.0 cost](cost-of-the-fixes.md)
 - [Checks that were eased](checks-that-were-eased.md)
 - [One judge of witnesses](one-judge-of-witnesses.md)
 - [Histories that look alike](histories-that-look-alike.md)

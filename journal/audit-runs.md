@@ -179,3 +179,17 @@ Single parts ran on four saturated cores, so their times say nothing.
 **`not-dropped`** for a while allowed a replica to send readers away while its own disk is full. Keeping them would leave them without events that a neighbour has. In `expiry`, on seed 8102, 20 readers were closed in that scene, all by such replicas. Two had stopped reading, and saw 1006 in place of 1013. The check still broke on those. A second reader judged the excuse weaker than the old check, so it was taken back.
 
 `expiry` on seed 8101 shared its four cores with a build. Its replicas still lagged 90 s after the calm scene, so the audit gave up, and `recovery` and `delivered` broke. With the cores to itself, seed 8102 held both. Its 12 nodes took 3.2 cores when calm.
+
+## Before 0.7.0
+
+Seed 70110 ran on 21a2cff3, on 16 cores of a machine whose other 16 ran other tests. The machine stalled for up to 7.3 s. Of 58 checks, 47 held, 6 broke and 5 were unsure. It checked 1,315,249 acknowledged events and 7,940,575 steps of subscriptions, and found none lost, repeated or out of order.
+
+A first run of that seed does not count. The machine lacked `xfs_io`, so 11 parts ended early.
+
+| `BROKEN` | What happened |
+|---|---|
+| `enters-once`, `no-second-copy` | Each region counted 11 more events from each home than clients had stored, from the first count on, and no byte came twice. These are probably the hidden marks that a new home writes for its revocations. But one region also received 1,802 events twice in the calm storms, where the longest stalls were. And one admitted 258 and 125 events twice under cuts and loss. Neither was traced |
+| `not-dropped` | 37 readers were closed. `full-disk-drops-readers` is the likely cause, but they were not traced |
+| `undisturbed` | Beside a flood of one topic, 12 publishes of another project got 429 |
+| `refused-at-once` | Two refusals took a second, 2.2 s after a home had lost its majority |
+| `staging` | Too few sockets got as far as a TLS record in one scene |

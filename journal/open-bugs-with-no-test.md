@@ -4,6 +4,8 @@ A marked test must show its bug every time, in seconds. These known issues have 
 
 | Issue | All that is known | Why no test shows it |
 |---|---|---|
+| [A split column ends the hold of a home with one lane](bugs/lost-column-of-one-lane-ends-the-hold.md) | It shows every time on 19 real processes, since bc673c61 | The simulator's scenario passes, and no other has been written |
+| [A second cut](bugs/second-cut-makes-feeds-late.md), [a member who has gone](bugs/handover-keeps-a-dead-member.md), and [closed streams](bugs/restart-closes-open-streams.md) | A model's last record of clients' requests | They were found after the code had been frozen |
 | A few viewers were behind when a run ended | [Two full-scale runs](the-harder-target.md#five-regions) | It was not traced, and has not been seen on one machine |
 | A region stayed behind after a cut past `max_hold` | [One audit run of three](audit-runs.md), on 0.2.0 | It has not come back, and no cause was found. The simulator's `lasting` seeds make such cuts, and require every region to catch up |
 | A reconnect storm did not end | [One run of a benchmark](earlier-measurements.md), on 0.3.0 | The same. It may have been the benchmark's fault |
