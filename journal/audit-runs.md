@@ -184,7 +184,7 @@ Single parts ran on four saturated cores, so their times say nothing.
 
 Seed 70110 ran on 21a2cff3, on 16 cores of a machine whose other 16 ran other tests. The machine stalled for up to 7.3 s. Of 58 checks, 47 held, 6 broke and 5 were unsure. It checked 1,315,249 acknowledged events and 7,940,575 steps of subscriptions, and found none lost, repeated or out of order.
 
-A first run of that seed does not count. The machine lacked `xfs_io`, so 11 parts ended early.
+A first run of that seed does not count. The machine lacked `xfs_io`, so parts of it ended early.
 
 | `BROKEN` | What happened |
 |---|---|
