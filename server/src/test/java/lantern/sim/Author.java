@@ -86,7 +86,8 @@ public final class Author {
             world.judge.answered(drafts.get(i), outcomes.get(i));
           world.time.after(0, () -> answer.accept(outcomes));
         };
-    process.input(
+    process.takePublish(
+        drafts.size(),
         () -> {
           drafts.forEach(world.judge::asked);
           process.publish(drafts, process.nowNanos(), judged);

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
+import lantern.sim.cost.PaidThread;
+import lantern.sim.cost.Price;
 import lantern.storage.disk.FaultyVolume;
 import lantern.storage.disk.SerialExecutor;
 import lantern.storage.disk.Workers;
@@ -53,13 +55,16 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
 
   @Override
   public void write(String path) {
-    if (running != null) running.duties.wrote(path);
+    if (running == null) return;
+    running.duties.wrote(path);
+    charge(Price.FILE_WRITE);
   }
 
   @Override
   public void flush(String path) {
     if (running == null) return;
     running.duties.synced(path);
+    charge(Price.FSYNC);
     occupy(running, machine.syncNanos / 2 + random.nextLong(machine.syncNanos));
   }
 
@@ -70,8 +75,12 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
     occupy(running, machine.syncNanos / SYNC_TO_DELETION);
   }
 
+  private void charge(Price price) {
+    if (process.paid != null) machine.processor.charge(price, 1);
+  }
+
   private static void occupy(Stepped thread, long nanos) {
-    thread.afterTheDisk(nanos, thread::resume);
+    thread.afterTheDisk(nanos, thread::takeCore);
     Coroutine.suspend();
   }
 
@@ -83,9 +92,13 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
     private final boolean isLoader;
     private final boolean isApplier;
 
+    /** Null where work is free. */
+    private final PaidThread paid;
+
     Stepped(String name) {
       this.isLoader = name.equals("disk-loader");
       this.isApplier = name.equals("apply");
+      this.paid = process.paid == null ? null : machine.processor.newThread(name);
     }
 
     @Override
@@ -113,15 +126,26 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
       Runnable next = due.poll();
       task = next == null ? null : new Coroutine(() -> run(next));
       if (task == null) return;
+      if (paid != null) {
+        takeCore();
+        return;
+      }
       long waitNanos = random.nextLong(machine.wakeNanos) + (isApplier ? machine.applyNanos : 0);
       world.time.after(waitNanos, () -> process.whenAwake(this::resume));
     }
 
     private void run(Runnable next) {
       accesses = 0;
+      charge(Price.WORKER_TASK);
+      if (isApplier && paid != null) process.paid.chargeApplied();
       next.run();
       if (accesses == 0 || (machine.accessNanos == 0 && !machine.isDiskHung())) startNext();
       else afterTheDisk(accesses * machine.accessNanos, this::startNext);
+    }
+
+    private void takeCore() {
+      if (paid == null) resume();
+      else paid.post(() -> process.whenAwake(this::resume));
     }
 
     private void resume() {

@@ -47,12 +47,17 @@ public final class Viewer implements Outlet {
   private boolean stalled;
   private int framesThisTurn;
 
+  /** One whose caller opens each {@linkplain #attach session}, and passes it the frames. */
+  public Viewer(World world, List<Topic> topics) {
+    this(world, topics, List.of(), null);
+  }
+
   Viewer(World world, List<Topic> topics, List<? extends Host> hosts, WatchPace pace) {
     this.pace = pace;
     this.world = world;
     this.topics = topics;
     this.hosts = hosts;
-    keepConnected();
+    if (!hosts.isEmpty()) keepConnected();
   }
 
   public long seq(Topic topic) {
@@ -76,6 +81,11 @@ public final class Viewer implements Outlet {
   void disconnect() {
     if (session == null) return;
     session.close();
+    detach();
+  }
+
+  /** Leaves its session, which has yet to find that out. */
+  public void detach() {
     session = null;
     subscribed.clear();
   }
@@ -108,9 +118,14 @@ public final class Viewer implements Outlet {
     if (process != null && process.hasEnded()) disconnect();
     var next = session == null ? world.any(hosts).running() : null;
     if (next == null || next.isPaused() || !next.isReady()) return;
-    process = next;
+    attach(next, next.delivery().open(this, next.nowNanos()));
+  }
+
+  /** Subscribes to its topics, from its cursors. */
+  public void attach(Program on, Session opened) {
+    process = on;
+    session = opened;
     connections++;
-    session = process.delivery().open(this, process.nowNanos());
     if (world.sealJudge.isOn) showSeals();
     topics.forEach(topic -> subscribe(session, topic));
   }

@@ -150,6 +150,11 @@ public final class Wires {
     /** An empty frame stands for the end of the connection. */
     private void transmit(byte[] bytes) {
       outgoingBytes += bytes.length;
+      if (process.paid == null) leaveHost(bytes);
+      else process.host.processor.send(this, bytes.length, () -> leaveHost(bytes));
+    }
+
+    private void leaveHost(byte[] bytes) {
       process.host.costs.passFrame(
           bytes.length, () -> remote.costs.passFrame(bytes.length, () -> enter(bytes)));
     }
@@ -215,8 +220,10 @@ public final class Wires {
 
     /** Slices have threads of their own. */
     private void take(List<byte[]> frames) {
-      if (service == Service.GATEWAY) process.input(() -> frames.forEach(this::read));
-      else process.read(() -> frames.forEach(this::read));
+      Runnable read = () -> frames.forEach(this::read);
+      if (process.paid != null) process.paid.receive(service, hasDialled, frames, read);
+      else if (service == Service.GATEWAY) process.input(read);
+      else process.read(read);
     }
 
     private void refused() {

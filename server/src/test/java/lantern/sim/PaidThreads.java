@@ -1,0 +1,91 @@
+package lantern.sim;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import lantern.base.log.Lane;
+import lantern.base.peer.Service;
+import lantern.sim.cost.PaidLoop;
+import lantern.sim.cost.PaidThread;
+import lantern.sim.cost.Price;
+import lantern.sim.cost.Processor;
+
+/** Puts a replica's cores on the threads that the server gives them, where work costs time. */
+final class PaidThreads {
+  final PaidLoop core;
+  final PaidLoop upstream;
+  final PaidLoop slices;
+
+  private final Instance process;
+  private final Processor processor;
+  private final PaidThread publishers;
+  private long eventsPaidFor;
+
+  PaidThreads(Instance process) {
+    this.process = process;
+    this.processor = process.machine.processor;
+    core = loop("core", Price.CORE_TURN, process::paidTurn);
+    upstream = linkLoop("upstream", nowNanos -> process.upstream().turn(nowNanos));
+    slices = linkLoop("slices", nowNanos -> process.endpoint(Service.GATEWAY).turn(nowNanos));
+    publishers = processor.newThread("publishers");
+    processor.setStopped(false); // The last process may have died in a pause.
+  }
+
+  void input(PaidLoop loop, Runnable input) {
+    loop.input(whileAlive(input));
+  }
+
+  /** Frames have come to one socket. */
+  void receive(Service service, boolean hasDialled, List<byte[]> frames, Runnable read) {
+    Runnable paidRead =
+        () -> {
+          processor.chargeRead(frames.stream().mapToLong(frame -> frame.length).sum());
+          read.run();
+        };
+    if (service == Service.GATEWAY) input(hasDialled ? upstream : slices, paidRead);
+    else process.read(paidRead);
+  }
+
+  void takePublish(int events, Runnable publish) {
+    publishers.post(
+        whileAlive(
+            () -> {
+              processor.charge(Price.PUBLISH_EVENT, events);
+              publish.run();
+            }));
+  }
+
+  /** Only the core counts the events that were applied, so each round pays for the last. */
+  void chargeApplied() {
+    long events = process.lanes.stream().mapToLong(Lane::eventsApplied).sum();
+    processor.charge(Price.APPLY_EVENT, Math.max(0, events - eventsPaidFor));
+    eventsPaidFor = events;
+  }
+
+  private PaidLoop linkLoop(String name, LongUnaryOperator turn) {
+    return loop(
+        name,
+        Price.LINK_TURN,
+        nowNanos -> {
+          long nextNanos = turn.applyAsLong(nowNanos);
+          return nextNanos == Long.MAX_VALUE ? nextNanos : Math.max(nextNanos, nowNanos) - nowNanos;
+        });
+  }
+
+  private PaidLoop loop(String name, Price price, LongUnaryOperator waitAfterTurn) {
+    return new PaidLoop(
+        processor,
+        name,
+        price,
+        () -> {
+          process.world.acting = process.host;
+          return process.ended ? Long.MAX_VALUE : waitAfterTurn.applyAsLong(process.nowNanos());
+        });
+  }
+
+  private Runnable whileAlive(Runnable step) {
+    return () -> {
+      process.world.acting = process.host;
+      if (!process.ended) step.run();
+    };
+  }
+}
