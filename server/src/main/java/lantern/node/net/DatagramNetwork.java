@@ -54,7 +54,7 @@ final class DatagramNetwork implements Datagrams {
   void listen(InetSocketAddress address) throws IOException {
     var bound =
         UdpSocket.bind(loop, address, packet -> sessions.receivePacket(packet, System.nanoTime()));
-    bound.checkBuffer();
+    bound.checkBuffers();
     socket = bound;
     everyTick(loop, this::tick);
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.channel.ChannelOption;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -24,7 +25,13 @@ class UdpSocketTest {
       var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       var socket = UdpSocket.bind(loops.next(), anyPort, _ -> {});
 
-      assertEquals(plain.getOption(StandardSocketOptions.SO_RCVBUF), socket.grantedBufferBytes());
+      plain.setOption(StandardSocketOptions.SO_SNDBUF, 4 << 20);
+      assertEquals(
+          plain.getOption(StandardSocketOptions.SO_RCVBUF),
+          socket.grantedBytes(ChannelOption.SO_RCVBUF));
+      assertEquals(
+          plain.getOption(StandardSocketOptions.SO_SNDBUF),
+          socket.grantedBytes(ChannelOption.SO_SNDBUF));
     } finally {
       loops.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();
     }
