@@ -51,7 +51,8 @@ const well = rows.filter((row) => row.lost === 0);
 const slow = rows.filter((row) => row.lost > 0);
 const sick = (some) => `${some.filter((row) => row.wasSick).length} of ${some.length}`;
 const aftermath = result.timeline.slice(sum(result.phases.slice(0, -1).map((it) => it.seconds)));
-const lateSeconds = aftermath.slice(0, after.seconds).findLastIndex((it) => it.worstP99Ms > LATE_MS) + 1;
+const lateSeconds =
+  aftermath.slice(0, after.seconds).findLastIndex((it) => it.worstP99Ms > LATE_MS) + 1;
 const calmCores = () => median(hosts.map((_, i) => cores(i, 'calm', 'noise'))).toFixed(2);
 const figures = [
   `worst 5 s ${inSeconds(noise.worstFiveSecondsP99Ms)}`,

@@ -25,7 +25,10 @@ async function untilBegun(...phases) {
 
 async function sample({ pid, admin }) {
   const [user, system] = readFileSync(`/proc/${pid}/stat`, 'utf8').split(' ').slice(13, 15);
-  const used = { atSeconds: performance.now() / 1000, busySeconds: (+user + +system) / TICKS_PER_SECOND };
+  const used = {
+    atSeconds: performance.now() / 1000,
+    busySeconds: (+user + +system) / TICKS_PER_SECOND,
+  };
   const text = await (await fetch(`http://${admin}/metrics`)).text();
   const series = [...text.matchAll(/^lantern_(\S+) (\S+)$/gm)];
   return { ...used, metrics: Object.fromEntries(series.map(([, name, value]) => [name, +value])) };
