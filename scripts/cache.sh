@@ -21,7 +21,7 @@ prepare() (
   mkdir "$work"
   # The cache may be made in an image and used on another processor, so it must hold no machine
   # code. Before 25.0.5 the JDK does not check (JDK-8388703).
-  if ! "$JAVA_HOME/bin/java" "@$1/jvm.options" -Xmx1g "-XX:AOTCacheOutput=$work/new.aot" \
+  if ! "$JAVA_HOME/bin/java" "@$1/jvm.options" -Xmx1g -XX:+UseG1GC "-XX:AOTCacheOutput=$work/new.aot" \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
     "-Dlantern.launcher=$2" -jar "$1/lantern.jar" prepare "$work" >"$work/log" 2>&1 </dev/null; then
     tail -n 20 "$work/log" >&2

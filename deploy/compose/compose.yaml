@@ -9,7 +9,7 @@ x-lantern: &lantern
   environment:
     LANTERN_CONFIG: /etc/lantern/lantern.yaml
     CACHE_DIRECTORY: /guard
-    JAVA_OPTS: -XX:ActiveProcessorCount=2 -XX:+UseG1GC
+    JAVA_OPTS: -XX:ActiveProcessorCount=2
   configs:
     - {source: lantern, target: /etc/lantern/lantern.yaml}
 

@@ -78,9 +78,8 @@ spec:
             # Commands reach a gateway by this, and its pod has no name in DNS.
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
-            # With no CPU limit, the JVM would size its threads for the whole node. With less than
-            # 2 GiB, it would pick the serial collector.
-            - {name: JAVA_OPTS, value: "-XX:ActiveProcessorCount=2 -XX:+UseG1GC"}
+            # With no CPU limit, the JVM would size its threads for the whole node.
+            - {name: JAVA_OPTS, value: "-XX:ActiveProcessorCount=2"}
           ports:
             - {name: client, containerPort: 8080}
             - {name: admin, containerPort: 9400}
