@@ -19,6 +19,8 @@
     <!-- Stages that run side by side each compile into a folder of their own. -->
     <build.folder>target</build.folder>
     <test.jvm.options></test.jvm.options>
+    <!-- Marked tests cannot fail, so they run apart. -->
+    <excludedGroups>known-bugs,outside-fault-model</excludedGroups>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -82,6 +84,11 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>marked-tests</id>
+      <activation><property><name>knownBugs</name></property></activation>
+      <properties><excludedGroups></excludedGroups></properties>
+    </profile>
     <!-- Error Prone on all code, and NullAway on the source alone. -->
     <profile>
       <id>lint</id>

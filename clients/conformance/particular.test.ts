@@ -7,6 +7,7 @@ import type { AddressInfo } from 'node:net';
 import { describe, type TestContext, test } from 'node:test';
 import WebSocket from 'ws';
 import { ROOT, signToken, until } from '../test/cluster.ts';
+import { knownBug } from '../test/marks.ts';
 import { java, output } from '../test/programs.ts';
 import { range } from '../typescript/test/fakes.ts';
 import { Adapter, outcomes, type Settings } from './adapter.ts';
@@ -15,7 +16,6 @@ import { PROJECT, TOPIC } from './scene.ts';
 import { type Ask, ScriptedServer } from './scripted-server.ts';
 
 const JAVA_USES = 'clients/conformance/adapters/JavaUses.java';
-const bug = (name: string) => ({ todo: `known bug ${name}` });
 const named = (...names: string[]) => LIBRARIES.filter(({ name }) => names.includes(name));
 
 async function open(t: TestContext, { command }: Library, settings: Partial<Settings>) {
@@ -149,10 +149,14 @@ describe('java', { concurrency: 3, skip: named('java').length === 0 }, () => {
     equal(await run('publish-beside-pinned-callbacks', `${server.addresses[0]}`), '1');
   });
 
-  test('nor a wait through allOf', bug('java-21-callbacks-deadlock-the-publisher'), async (t) => {
-    const server = await ScriptedServer.start(t);
-    equal(await run('wait-for-all-beside-pinned-callbacks', `${server.addresses[0]}`), '1');
-  });
+  test(
+    'nor a wait through allOf',
+    knownBug('java-21-callbacks-deadlock-the-publisher'),
+    async (t) => {
+      const server = await ScriptedServer.start(t);
+      equal(await run('wait-for-all-beside-pinned-callbacks', `${server.addresses[0]}`), '1');
+    },
+  );
 
   const ofWatch = 'a watch skips the values that a slow listener has missed';
   test(ofWatch, async (t) => {

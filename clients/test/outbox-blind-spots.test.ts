@@ -6,6 +6,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
 import pg from 'pg';
 import { until } from './cluster.ts';
+import { knownBug } from './marks.ts';
 import { Gate } from './outbox-gate.ts';
 import { Rig, soon } from './outbox-rig.ts';
 
@@ -53,7 +54,7 @@ async function beginPulse(t: TestContext, connectionString: string) {
 }
 
 test('a page does not stay live with an event that misdescribes its change', {
-  todo: 'known bug known-misdescribed',
+  ...knownBug('known-misdescribed'),
 }, async (t) => {
   const { pool, soonHonest } = await openEdited(t, 'misdescribed');
   await pool.query(`with board as (
@@ -63,7 +64,7 @@ test('a page does not stay live with an event that misdescribes its change', {
 });
 
 test('nor when the application moves to a copy and the relay does not', {
-  todo: 'known bug known-app-moved',
+  ...knownBug('known-app-moved'),
 }, async (t) => {
   const { moveAndEdit, soonHonest } = await openEdited(t, 'moved');
   await moveAndEdit();
@@ -71,7 +72,7 @@ test('nor when the application moves to a copy and the relay does not', {
 });
 
 test('nor when an idle backend stays behind too, and sends its pulse', {
-  todo: 'known bug old-backend-fools-the-pulse',
+  ...knownBug('old-backend-fools-the-pulse'),
 }, async (t) => {
   const { pool, moveAndEdit, soonHonest } = await openEdited(t, 'fooled');
   rig.recipe.withPulse(pool);

@@ -8,6 +8,7 @@ import { pathToFileURL } from 'node:url';
 import { Lantern } from 'lantern-client';
 import WebSocket from 'ws';
 import { until } from './cluster.ts';
+import { knownBug } from './marks.ts';
 import { type Page, Rig, soon } from './outbox-rig.ts';
 
 let rig: Rig;
@@ -29,7 +30,7 @@ async function openEdited(t: TestContext) {
 }
 
 test('a standby with no slot that reconnects reloads no page', {
-  todo: 'known bug backup-starts-generations',
+  ...knownBug('backup-starts-generations'),
 }, async (t) => {
   const standby = await rig.postgres.standby(t);
   const { page } = await openEdited(t);
@@ -43,7 +44,7 @@ test('a standby with no slot that reconnects reloads no page', {
 });
 
 test('a transaction can make a board again while its old rows wait', {
-  todo: 'known bug remade-board-edit-fails',
+  ...knownBug('remade-board-edit-fails'),
 }, async (t) => {
   const topic = 'lisbon/known/remade';
   await rig.edit(topic);
@@ -90,7 +91,7 @@ test('a page follows a move that it slept through, with a token for only the new
 });
 
 test('a page is soon live after its board is copied into a second database', {
-  todo: 'known bug idle-copy-wins',
+  ...knownBug('idle-copy-wins'),
 }, async (t) => {
   const topic = 'lisbon/known/copied';
   const { pages } = await rig.openCopied(t, topic);

@@ -3,6 +3,7 @@
 import { deepEqual, equal, match, notDeepEqual, rejects } from 'node:assert/strict';
 import { after, before, beforeEach, type TestContext, test } from 'node:test';
 import { end, until } from './cluster.ts';
+import { knownBug } from './marks.ts';
 import { Rig, soon } from './outbox-rig.ts';
 
 const FUNCTIONS = ['board_changed', 'board_deleted', 'lantern_purged'];
@@ -168,7 +169,7 @@ test('a relay goes on while the database takes no more connections', async (t) =
 });
 
 test('pages that get every edit are live, though the database takes no more connections', {
-  todo: 'known bug full-database-shows-lagging',
+  ...knownBug('full-database-shows-lagging'),
 }, async (t) => {
   await refuseMoreConnections(t);
   const topic = 'lisbon/still-full/board';

@@ -7,6 +7,7 @@ import { type TestContext, test } from 'node:test';
 import { Lantern, Publisher, type Snapshot } from 'lantern-client';
 import WebSocket from 'ws';
 import { Cluster, until } from './cluster.ts';
+import { knownBug } from './marks.ts';
 
 async function startHome(t: TestContext) {
   const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1', '--gateways', '1');
@@ -83,7 +84,7 @@ test('a new page believes an old snapshot only of a board that has not been edit
 test('also once the epoch has changed again', (t) => checkOldSnapshots(t, 2));
 
 test('a quiet board is live after a second restore has lost its edits since the first', {
-  todo: 'known bug quiet-board-stays-catching-up',
+  ...knownBug('quiet-board-stays-catching-up'),
 }, async (t) => {
   const { replica, backUp, restore, publish, whileStopped } = await startHome(t);
   const topic = 'lisbon/quiet';

@@ -2,6 +2,7 @@
 
 import { deepEqual, doesNotMatch, match } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
+import { knownBug } from '../../test/marks.ts';
 import { served } from './fake-replica.ts';
 import { TOPIC } from './fakes.ts';
 
@@ -59,7 +60,7 @@ function held(t: TestContext, sockets: 'passed' | 'refused', holdMs: number) {
 }
 
 test('a new page has its events in a few seconds, though its sockets are held back', {
-  todo: 'known bug firefox-falls-back-late',
+  ...knownBug('firefox-falls-back-late'),
 }, async (t) => {
   const { run, seen, errors } = held(t, 'refused', 60_000);
   await run(8_000);

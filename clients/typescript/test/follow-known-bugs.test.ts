@@ -2,6 +2,7 @@
 
 import { deepEqual, equal, ok } from 'node:assert/strict';
 import { test } from 'node:test';
+import { knownBug } from '../../test/marks.ts';
 import type { Lantern, Snapshot } from '../src/index.ts';
 import { served } from './fake-replica.ts';
 import { TOPIC } from './fakes.ts';
@@ -21,7 +22,7 @@ function open(lantern: Lantern, backend: () => Snapshot & { text: string }) {
 }
 
 test("a quiet board with no outbox is live again after an operator's reset", {
-  todo: 'known bug requested-reset-reloads-for-ever',
+  ...knownBug('requested-reset-reloads-for-ever'),
 }, async (t) => {
   const { lantern, replica, run, runUntil } = served(t, 'passed');
   replica.publish(TOPIC);
@@ -53,7 +54,7 @@ test('no page stays live on a cached snapshot of a lost history that has no curs
 });
 
 test('nor does a page that opened after the loss, on a client of its own', {
-  todo: 'known bug stale-snapshot-believed',
+  ...knownBug('stale-snapshot-believed'),
 }, async (t) => {
   const { lantern, replica, run } = served(t, 'passed');
   const cache = { text: 'lost', seq: 5 };

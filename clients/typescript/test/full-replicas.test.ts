@@ -1,9 +1,10 @@
 import { ok } from 'node:assert/strict';
 import { test } from 'node:test';
+import { knownBug } from '../../test/marks.ts';
 import { range, scene } from './fakes.ts';
 
 test('a page finds one of 12 replicas with room within 10 s, though 28 are dead or full', {
-  todo: 'known bug slow-return-to-full-replicas',
+  ...knownBug('slow-return-to-full-replicas'),
 }, async (t) => {
   const { dialled } = scene(t, { addresses: range(40).map((i) => `http://replica-${i}`) });
   const lostAtMs = Date.now();

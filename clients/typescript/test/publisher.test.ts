@@ -1,5 +1,6 @@
 import { deepEqual, equal, notEqual, ok, throws } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
+import { knownBug } from '../../test/marks.ts';
 import { Publisher, type PublisherOptions, type Receipt } from '../src/index.ts';
 import { FakeHome, failure } from './fake-home.ts';
 import { fakeTime, jwt, outcomes, range } from './fakes.ts';
@@ -207,7 +208,7 @@ for (const [count, size, bytesPerSecond] of [
 }
 
 test('stores a batch that its uplink can carry in half the timeout', {
-  todo: 'known bug slow-uplink-fails-a-batch',
+  ...knownBug('slow-uplink-fails-a-batch'),
 }, async (t) => {
   const { publisher, home, pass } = scene(t);
   const [bytesPerSecond, stepMs] = [8_000, 100];
@@ -260,7 +261,7 @@ test("a load within its token's limit is soon prompt again after a burst", (t) =
 
 test(
   'also if its address has had several servers',
-  { todo: 'known bug burst-under-a-limit-never-ends' },
+  knownBug('burst-under-a-limit-never-ends'),
   (t) => assertPromptAfterABurst(t, true),
 );
 

@@ -1,5 +1,6 @@
 import { equal, throws } from 'node:assert/strict';
 import { test } from 'node:test';
+import { knownBug } from '../../test/marks.ts';
 import { type UserToken, UserTokens } from '../src/user-tokens.ts';
 
 const jwt = (sub: string) => `h.${Buffer.from(JSON.stringify({ sub })).toString('base64url')}.s`;
@@ -56,7 +57,7 @@ test('and if it names the next user, whose token it then still is', () => {
 });
 
 test("a page that has just loaded does not use Ann's stored jwt beside Bob's id", {
-  todo: 'known bug pair-hides-another-users-token',
+  ...knownBug('pair-hides-another-users-token'),
 }, () => {
   page().signIn('ann')({ user: 'ann', jwt: jwt('ann') });
   throws(() => page().signIn('bob')({ user: 'bob', jwt: jwt('ann') }));

@@ -15,7 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import lantern.KnownBug;
+import lantern.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -161,8 +161,8 @@ public final class Mutants {
       var type = Class.forName("lantern." + parts[0]);
       return Arrays.stream(type.getDeclaredMethods())
           .filter(method -> method.isAnnotationPresent(Test.class))
-          // A test of an open bug fails with no mutant too.
-          .filter(method -> !method.isAnnotationPresent(KnownBug.class))
+          // A marked test fails with no mutant too.
+          .filter(method -> ExpectedFailure.markOf(method).isEmpty())
           .filter(method -> parts.length == 1 || method.getName().equals(parts[1]))
           .sorted(Comparator.comparing(Method::getName))
           .toList();

@@ -17,7 +17,7 @@ class MutantsTest {
       assertNotEquals(Files.readString(mutant.file()), mutant.brokenSource(), mutant.rule());
       if (mutant.scenario().isEmpty()) continue;
       var tests = Mutants.Scenarios.named(mutant.scenario());
-      assertFalse(tests.isEmpty(), mutant.scenario());
+      assertFalse(tests.isEmpty(), mutant.scenario() + " is missing, or marked as failing");
       // The runner makes no folders, so such a test would fail with any code.
       for (var field : tests.getFirst().getDeclaringClass().getDeclaredFields())
         assertFalse(field.isAnnotationPresent(TempDir.class), mutant.scenario());
