@@ -9,7 +9,8 @@ package lantern.base.cluster;
 public enum FeatureLevel {
   BASE("0.5.0"),
   RELEASE_0_6("0.6.0"),
-  RELEASE_0_7("0.7.0");
+  RELEASE_0_7("0.7.0"),
+  RELEASE_0_8("0.8.0");
 
   private static final FeatureLevel[] ALL = values();
   public static final FeatureLevel NEWEST = ALL[ALL.length - 1];

@@ -21,12 +21,12 @@ class UpgradeViewTest {
   @Test
   void aFinishedUpgradeIsOneLineWhoeverIsDown() {
     assertTrue(view(1).hasFinished());
-    assertEquals("Feature level 3.", view(1).describe());
+    assertEquals("Feature level 4.", view(1).describe());
   }
 
   @Test
   void namesTheReplicasAndGatewaysThatHoldTheLevelBack() {
-    lisbon.upgrade = new Upgrade(1, 1, 3, "10.0.0.8:9400", 3_600_000);
+    lisbon.upgrade = new Upgrade(3, 3, 4, "10.0.0.8:9400", 3_600_000);
     sydney.upgrade = null;
     sydney.version = "0.5.0";
     assertEquals(
@@ -40,17 +40,17 @@ class UpgradeViewTest {
 
   @Test
   void givesTheLongestTrialThatIsLeft() {
-    lisbon.upgrade = new Upgrade(1, 1, 3, null, 0);
-    sydney.upgrade = new Upgrade(1, 1, 3, null, 61_000);
+    lisbon.upgrade = new Upgrade(3, 3, 4, null, 0);
+    sydney.upgrade = new Upgrade(3, 3, 4, null, 61_000);
     assertEquals(
-        "Feature level 1 of 3. It rises by itself in 2 min, or on `lantern upgrade finish`. Until then the upgrade can be taken back.",
+        "Feature level 3 of 4. It rises by itself in 2 min, or on `lantern upgrade finish`. Until then the upgrade can be taken back.",
         view(0).describe());
   }
 
   @Test
   void oneRaisedFloorEndsTheWayBack() {
-    lisbon.upgrade = new Upgrade(1, 1, 3, null, 0);
-    sydney.upgrade = new Upgrade(1, 3, 3, null, 0);
+    lisbon.upgrade = new Upgrade(3, 3, 4, null, 0);
+    sydney.upgrade = new Upgrade(3, 4, 4, null, 0);
     assertFalse(view(0).canGoBack() || view(0).hasFinished());
   }
 

@@ -34,8 +34,8 @@ class StatusScreenTest {
     assertEquals(
         """
         REGION   READY   LANES LED   GATEWAYS   CONNECTIONS   LEAST DISK FREE   FEATURE LEVEL
-        lisbon   39/40   8/8         0          390,000       50.0 GB           3
-        sydney   19/40   0/8         0          190,000       50.0 GB           3
+        lisbon   39/40   8/8         0          390,000       50.0 GB           4
+        sydney   19/40   0/8         0          190,000       50.0 GB           4
 
         WORST LAG FROM   lisbon               sydney
         in lisbon        12 ms                cut off

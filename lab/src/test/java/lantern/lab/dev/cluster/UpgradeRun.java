@@ -144,13 +144,13 @@ class UpgradeRun {
   }
 
   private void finish() throws Exception {
-    assertEquals(2, inspector.upgrade().level());
+    assertEquals(3, inspector.upgrade().level());
     for (var process : cluster.processes())
       assertEquals(200, claimThrough(process), process + " before");
     var result = inspector.run(LISBON, "upgrade", "finish");
     assertEquals(0, result.exitCode(), result.output());
     inspector.awaitNoProblem();
-    assertEquals(3, inspector.upgrade().level());
+    assertEquals(4, inspector.upgrade().level());
     for (var process : cluster.processes())
       assertEquals(200, claimThrough(process), process + " after");
   }
