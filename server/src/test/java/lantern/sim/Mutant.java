@@ -41,6 +41,10 @@ record Mutant(String rule, Path file, String right, String wrong, String scenari
         .toList();
   }
 
+  boolean isSimulated() {
+    return scenario.isEmpty() || scenario.startsWith("sim.");
+  }
+
   /** A world that never settles counts only against such a rule. */
   boolean isOfProgress() {
     return rule.startsWith("Progress: ");

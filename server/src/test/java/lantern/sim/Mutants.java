@@ -6,6 +6,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import java.util.concurrent.Semaphore;
 import lantern.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Breaks each safety rule on purpose, and requires the simulator to notice. {@code scripts/simulate
@@ -28,6 +30,13 @@ public final class Mutants {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
   private static final String SEEDS = System.getProperty("seeds", "1000");
   private static final String SCENARIO_FAILED = "scenario ";
+  private static final String SCENARIOS_ENDED = "no more scenarios";
+
+  /**
+   * {@code simulated} or {@code real}, for only the rules whose tests use that clock. Those on a
+   * real one must not be starved of processor time, since a timeout would pass for a catch.
+   */
+  private static final String CLOCK = System.getProperty("clock", "");
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
@@ -45,6 +54,7 @@ public final class Mutants {
     var mutants =
         Mutant.all(MODULE).stream()
             .filter(it -> args.length == 0 || Arrays.stream(args).anyMatch(it.rule()::contains))
+            .filter(it -> CLOCK.isEmpty() || CLOCK.equals(it.isSimulated() ? "simulated" : "real"))
             // A hunt through seeds can be long, so none is left for the end.
             .sorted(Comparator.comparing(it -> !it.scenario().isEmpty()))
             .toList();
@@ -66,7 +76,7 @@ public final class Mutants {
     int missed = 0;
     for (var verdict : verdicts) if (!verdict.get()) missed++;
     System.out.println(verdicts.size() - missed + " passed, " + missed + " failed");
-    System.exit(missed == 0 ? 0 : 1);
+    System.exit(missed == 0 && !verdicts.isEmpty() ? 0 : 1);
   }
 
   private static int coresFor(Mutant mutant) {
@@ -74,21 +84,29 @@ public final class Mutants {
   }
 
   private static boolean isCaught(Mutant mutant) throws IOException, InterruptedException {
-    long beganNanos = System.nanoTime();
     Path classes = Files.createTempDirectory(MODULE.resolve("target"), "mutant");
-    mutant.compileInto(classes, CLASS_PATH);
-    var finding = hunt(mutant, classes);
-    System.out.printf(
-        "%s (%.0f s)%n    %s%n",
-        mutant.rule(),
-        (System.nanoTime() - beganNanos) / 1e9,
-        finding.orElse("NOT CAUGHT (or its JVM crashed)"));
-    return finding.isPresent();
+    try {
+      mutant.compileInto(classes, CLASS_PATH);
+    } catch (IllegalStateException unfit) {
+      System.out.println("NOT CAUGHT: " + mutant.rule() + "; " + unfit.getMessage());
+      return false;
+    }
+    var run = start(mutant, classes);
+    try {
+      var finding = firstWrongAnswer(mutant, run);
+      long seconds = run.info().totalCpuDuration().orElse(Duration.ZERO).toSeconds();
+      System.out.println(
+          finding
+              .map(it -> mutant.rule() + " (" + seconds + " s)\n    " + it)
+              .orElse("NOT CAUGHT: " + mutant.rule() + "; or its JVM crashed"));
+      return finding.isPresent();
+    } finally {
+      run.destroyForcibly().waitFor();
+    }
   }
 
-  /** Runs a JVM with the broken class until the first wrong answer. */
-  private static Optional<String> hunt(Mutant mutant, Path classes)
-      throws IOException, InterruptedException {
+  /** Starts a JVM with the broken class. */
+  private static Process start(Mutant mutant, Path classes) throws IOException {
     var command =
         new ArrayList<>(
             List.of(
@@ -109,18 +127,18 @@ public final class Mutants {
     command.addAll(
         mutant.scenario().isEmpty()
             ? List.of(Seeds.class.getName(), "1", SEEDS)
-            : List.of(Scenarios.class.getName(), mutant.scenario()));
-    var run = new ProcessBuilder(command).redirectErrorStream(true).start();
-    try (var output = run.inputReader()) {
-      return output
-          .lines()
-          .map(line -> line.split(";", 2)[0])
-          .filter(line -> mutant.isOfProgress() || !line.contains("broken: in the end"))
-          .filter(line -> line.startsWith(SCENARIO_FAILED) || isSeedThatItBreaks(line))
-          .findFirst();
-    } finally {
-      run.destroyForcibly().waitFor();
-    }
+            : List.of(Scenarios.class.getName(), mutant.scenario(), classes.toString()));
+    return new ProcessBuilder(command).redirectErrorStream(true).start();
+  }
+
+  private static Optional<String> firstWrongAnswer(Mutant mutant, Process run) {
+    return run.inputReader()
+        .lines()
+        .takeWhile(line -> !line.equals(SCENARIOS_ENDED))
+        .map(line -> line.split(";", 2)[0])
+        .filter(line -> mutant.isOfProgress() || !line.contains("broken: in the end"))
+        .filter(line -> line.startsWith(SCENARIO_FAILED) || isSeedThatItBreaks(line))
+        .findFirst();
   }
 
   private static boolean isSeedThatItBreaks(String finding) {
@@ -136,22 +154,32 @@ public final class Mutants {
 
   /** Runs scripted tests with the broken class. The build has shown that they pass without it. */
   static final class Scenarios {
-    static void main(String[] args) throws ReflectiveOperationException {
-      for (var test : named(args[0])) {
-        var constructor = test.getDeclaringClass().getDeclaredConstructor();
-        constructor.setAccessible(true);
-        test.setAccessible(true);
-        Object instance = constructor.newInstance();
-        try {
-          for (var setUp : test.getDeclaringClass().getDeclaredMethods()) {
-            if (!setUp.isAnnotationPresent(BeforeEach.class)) continue;
-            setUp.setAccessible(true);
-            setUp.invoke(instance);
-          }
-          test.invoke(instance);
-        } catch (InvocationTargetException e) {
-          System.out.println(SCENARIO_FAILED + test.getName() + ": " + e.getCause());
+    /** Takes the scenario, and a folder for its files. */
+    static void main(String[] args) throws ReflectiveOperationException, IOException {
+      for (var test : named(args[0])) play(test, Path.of(args[1]));
+      System.out.println(SCENARIOS_ENDED);
+      System.in.readAllBytes(); // The runner reads this JVM's processor time, and then ends it.
+    }
+
+    static void play(Method test, Path scratch) throws ReflectiveOperationException, IOException {
+      var constructor = test.getDeclaringClass().getDeclaredConstructor();
+      constructor.setAccessible(true);
+      test.setAccessible(true);
+      Object instance = constructor.newInstance();
+      for (var field : test.getDeclaringClass().getDeclaredFields()) {
+        if (!field.isAnnotationPresent(TempDir.class)) continue;
+        field.setAccessible(true);
+        field.set(instance, Files.createTempDirectory(scratch, "test"));
+      }
+      try {
+        for (var setUp : test.getDeclaringClass().getDeclaredMethods()) {
+          if (!setUp.isAnnotationPresent(BeforeEach.class)) continue;
+          setUp.setAccessible(true);
+          setUp.invoke(instance);
         }
+        test.invoke(instance);
+      } catch (InvocationTargetException e) {
+        System.out.println(SCENARIO_FAILED + test.getName() + ": " + e.getCause());
       }
     }
 

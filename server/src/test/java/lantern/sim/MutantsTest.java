@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class MutantsTest {
   /** Running them takes minutes, but one that a change has outdated shows at once. */
@@ -18,9 +17,6 @@ class MutantsTest {
       if (mutant.scenario().isEmpty()) continue;
       var tests = Mutants.Scenarios.named(mutant.scenario());
       assertFalse(tests.isEmpty(), mutant.scenario() + " is missing, or marked as failing");
-      // The runner makes no folders, so such a test would fail with any code.
-      for (var field : tests.getFirst().getDeclaringClass().getDeclaredFields())
-        assertFalse(field.isAnnotationPresent(TempDir.class), mutant.scenario());
     }
   }
 }

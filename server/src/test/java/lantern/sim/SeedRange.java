@@ -1,5 +1,7 @@
 package lantern.sim;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -10,6 +12,8 @@ import java.util.stream.LongStream;
 /** Consecutive seeds of one kind of world, and how they ended. */
 final class SeedRange {
   private static final int ENOUGH_FAILURES = Integer.getInteger("failures", 20);
+  private static final int SLOWEST = 10;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   final String name;
 
@@ -17,6 +21,7 @@ final class SeedRange {
   private final int count;
   private final LongFunction<Map<String, Long>> world;
   private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
+  private final Map<Long, Long> nanosBySeed = new ConcurrentSkipListMap<>();
   private final AtomicInteger passed = new AtomicInteger();
   private final AtomicInteger failed = new AtomicInteger();
 
@@ -33,6 +38,7 @@ final class SeedRange {
 
   private void play(long seed) {
     if (failed.get() >= ENOUGH_FAILURES) return;
+    long beganNanos = THREADS.getCurrentThreadCpuTime();
     try {
       world.apply(seed).forEach((what, times) -> totals.merge(what, times, Long::sum));
       if (passed.incrementAndGet() % 500 == 0) System.out.println(passed + " passed so far");
@@ -42,6 +48,7 @@ final class SeedRange {
     } catch (RuntimeException | Error e) {
       fail("seed " + seed + " did not finish: " + e);
     }
+    nanosBySeed.put(seed, THREADS.getCurrentThreadCpuTime() - beganNanos);
   }
 
   private void fail(String finding) {
@@ -51,6 +58,22 @@ final class SeedRange {
 
   void printTotals() {
     totals.forEach((what, times) -> System.out.printf("%,15d  %s%n", times, what));
+  }
+
+  /** In processor time, less the collector's and the compilers'. */
+  void printSlowest() {
+    nanosBySeed.entrySet().stream()
+        .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
+        .limit(SLOWEST)
+        .forEach(
+            it ->
+                System.out.printf(
+                    "  seed %d in %s (%.0f s)%n", it.getKey(), name, it.getValue() / 1e9));
+  }
+
+  String namedVerdict() {
+    long seconds = nanosBySeed.values().stream().mapToLong(it -> it).sum() / 1_000_000_000;
+    return verdict() + ": " + name + ", in " + seconds + " s of processor time";
   }
 
   String verdict() {

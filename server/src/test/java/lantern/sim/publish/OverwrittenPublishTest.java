@@ -10,10 +10,30 @@ import java.util.List;
 import lantern.base.admission.Outcome;
 import lantern.sim.Settings;
 import lantern.sim.World;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OverwrittenPublishTest {
+  @Test
+  void aPublishIsNotAcknowledgedForAnotherEntryThatCommitsInItsPlace() {
+    var world = World.running(Settings.of(3).withLanes(1), 1);
+    var topic = world.topics.getFirst();
+    var lane = topic.lane(world.topology);
+    var leader = world.leaders(lane).getFirst();
+    var outcomes = new ArrayList<Outcome>();
+
+    Runnable heal = world.isolate(List.of(leader));
+    world.author.publish(leader, List.of(world.author.draft(topic)), outcomes::addAll);
+    world.runUntil(
+        "another leads", () -> world.leaders(lane).stream().anyMatch(it -> it != leader));
+    heal.run();
+
+    // The judge holds the answer against the log.
+    world.runUntil("it is answered", () -> !outcomes.isEmpty());
+    world.settle();
+  }
+
   /**
    * A backup of the old leader may hold it, and nothing there tells it from an event that was
    * acknowledged a moment later. The cuts end between its deadline and the time for its answer.

@@ -59,6 +59,14 @@ class PublishTest {
   }
 
   @Test
+  void aKeyThatOneRequestHasTwiceIsStoredOnce() {
+    var outcomes = publish(draft(topic, "twice"), draft(topic, "twice"));
+
+    var first = assertInstanceOf(Stored.class, outcomes.getFirst());
+    assertEquals(first.cursor(), assertInstanceOf(Stored.class, outcomes.getLast()).cursor());
+  }
+
+  @Test
   void oneWrongNumberStopsItsTopicAndNoOther() {
     var first = assertInstanceOf(Stored.class, publish(draft(topic, "old")).getFirst());
     long head = first.cursor().seq();

@@ -73,6 +73,14 @@ class GatewayTest {
   }
 
   @Test
+  void aPublishWhoseAnswerIsLostIsNotCalledRefused() {
+    world.settle();
+    world.cutOneWay(world.machines, List.of(gateway));
+
+    assertEquals(new Outcome.Unknown(), world.publish(gateway, world.topics.getFirst()));
+  }
+
+  @Test
   void cutOffItSaysSoRefusesPublishesAndThenCatchesUp() {
     world.runFor(ofSeconds(3));
     var heal = world.cut(List.of(gateway), world.machines);

@@ -31,6 +31,20 @@ final class DigestTableTest {
   }
 
   @Test
+  void anEntryThatIsRaisedAfterItsCopyIsNotDroppedWithTheRest() {
+    try (var table = DigestTable.permanent()) {
+      table.raise(0, 1, 5);
+      table.raise(0, 2, 5);
+      table.copyAndMark(0);
+      table.raise(0, 2, 6);
+      table.dropMarked(0);
+
+      assertEquals(0, table.get(0, 1));
+      assertEquals(6, table.get(0, 2));
+    }
+  }
+
+  @Test
   void keysLastForAShortRetentionAndThenGiveTheirMemoryBack() {
     try (var keys = new IdempotencyKeys(Duration.ofSeconds(10))) {
       var key = new KeyDigest(5, -6);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,6 +108,22 @@ final class RecoveryTest {
     restartOn(fork);
     assertHead(3);
     assertEquals(9, rig.index().lastSeq(OTHER));
+  }
+
+  @Test
+  void anIndexThatStartsOverShowsNoHeadUntilItIsLevel() {
+    var random = new Random(1);
+    // These take several rounds to apply again.
+    for (int i = 0; i < 20; i++) rig.publish(BOARD, new BigInteger(400_000, random).toString(16));
+
+    ((Indexer) rig.index()).history().condemn(History.Flaw.OTHER_HISTORY);
+    rig.index().startOverIfUnfit();
+    while (rig.index().appliedThrough() < rig.log.committedThrough()) {
+      assertEquals(Optional.empty(), rig.topics().head(BOARD));
+      rig.locked(rig.lane::apply);
+      rig.indexes.flush();
+    }
+    assertHead(23);
   }
 
   @RepeatedTest(20)
