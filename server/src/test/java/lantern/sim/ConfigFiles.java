@@ -15,9 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.LaneCounts;
-import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
@@ -51,6 +49,8 @@ public final class ConfigFiles {
 
   /** Whom each replica reached at its last review. Any other greets it on coming into reach. */
   private final Map<Host, Set<Program>> linked = new HashMap<>();
+
+  private boolean dropsProposals;
 
   public ConfigFiles(World world) {
     this.world = world;
@@ -96,10 +96,9 @@ public final class ConfigFiles {
     return config(file.replicas(), file.retention(), maxHold, file.lanes());
   }
 
-  /** No home that starts from now on reaches the level at which its log has settings. */
-  public void stayBelowTheLevel() {
-    var older = new Levels.Release(FeatureLevel.RELEASE_0_6, Levels.Release.THIS.trial());
-    world.machines.forEach(it -> it.release = older);
+  /** While this holds, logs with no settings get none, like those that 0.6.0 left. */
+  public void dropProposals(boolean drops) {
+    dropsProposals = drops;
   }
 
   public void give(Host host, Supplier<Config> file) {
@@ -165,9 +164,7 @@ public final class ConfigFiles {
     if (unwritable.contains(host) || record.basis() == Basis.LOST) return false;
     var basis = record.isKnown() ? Basis.KNOWN : record.basis();
     records.put(
-        host,
-        new ConfigRecord(
-            record.config(), basis, record.version(), record.narrowings(), record.recalled()));
+        host, new ConfigRecord(record.config(), basis, record.version(), record.recalled()));
     orders.stored(host, records.get(host));
     return true;
   }
@@ -345,7 +342,8 @@ public final class ConfigFiles {
 
     @Override
     public void propose(HomeSettings next) {
-      ((Instance) process).replica.settings().propose(next, process.nowNanos());
+      if (!dropsProposals)
+        ((Instance) process).replica.settings().propose(next, process.nowNanos());
     }
 
     @Override

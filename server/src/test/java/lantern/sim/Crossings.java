@@ -224,7 +224,9 @@ final class Crossings {
   }
 
   private boolean keeps(Instance process, Copy copy) {
-    return process.topology.keeps(process.host.region, lanes.get(copy.slice.laneKey()).home());
+    var lane = lanes.get(copy.slice.laneKey());
+    return process.topology.keeps(process.host.region, lane.home())
+        && process.topology.lanes(lane.home()).contains(lane);
   }
 
   private boolean holds(Instance process, Copy copy) {

@@ -14,7 +14,7 @@ final class LevelJudge implements Watcher {
   private final Map<ReplicaId, FeatureLevel> floors = new HashMap<>();
 
   private final Map<ReplicaId, Instance> started = new HashMap<>();
-  private FeatureLevel inForce = FeatureLevel.BASE;
+  private FeatureLevel inForce = FeatureLevel.OLDEST;
 
   @Override
   public void sent(Machine from, Machine to, Service service, byte[] frame, boolean abandoned) {

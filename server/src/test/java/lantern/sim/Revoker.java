@@ -9,7 +9,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
@@ -57,6 +61,12 @@ public final class Revoker {
   /** The last home's answer, for each call that was told that every home has stored it. */
   private final List<Stored> everywhere = new ArrayList<>();
 
+  /** Ports get no page of a home's register, as over a link with no room. */
+  public boolean refusesPages;
+
+  /** Homes copy nothing, and notices get no row in the register. So 0.6.0 left its folders. */
+  public boolean predatesRegisters;
+
   public Revoker(World world) {
     this.world = world;
     turnAuthOn();
@@ -66,7 +76,7 @@ public final class Revoker {
   private void turnAuthOn() {
     world.time.after(MILLISECONDS.toNanos(100), this::turnAuthOn);
     for (var machine : world.machines) {
-      if (machine.isUp()) machine.process.replica.copyRevocations();
+      if (machine.isUp() && !predatesRegisters) machine.process.replica.copyRevocations();
     }
   }
 
@@ -87,7 +97,7 @@ public final class Revoker {
       revocation.storeIn(
           home,
           process.topology(),
-          publisherOf(process),
+          predatesRegisters ? withNoRows(publisherOf(process)) : publisherOf(process),
           process.nowNanos(),
           failure -> {
             if (failure.isPresent()) return;
@@ -161,6 +171,17 @@ public final class Revoker {
             0, () -> process.input(() -> process.publish(drafts, askedAtNanos, answer)));
   }
 
+  /** A notice that the leader cannot read takes its number, and gets no row. */
+  private static PublishService withNoRows(PublishService publisher) {
+    UnaryOperator<Draft> blanked =
+        it ->
+            Revocation.inNotice(it.data()).isPresent()
+                ? new Draft(it.topic(), new byte[] {'0'}, null, OptionalLong.empty())
+                : it;
+    return (drafts, askedAtNanos, answer) ->
+        publisher.publish(drafts.stream().map(blanked).toList(), askedAtNanos, answer);
+  }
+
   Port portOf(Program process) {
     return ports.computeIfAbsent(process, this::open);
   }
@@ -220,7 +241,10 @@ public final class Revoker {
             process.host.region,
             process.topics(),
             process::standing,
-            publisherOf(process),
+            (drafts, askedAtNanos, answer) -> {
+              if (refusesPages) answer.accept(List.of(Outcome.Refused.OVERLOADED));
+              else publisherOf(process).publish(drafts, askedAtNanos, answer);
+            },
             () -> world.time.nowNanos() / 1_000_000 + wallAheadMillis,
             recentBytes,
             meters,

@@ -70,11 +70,6 @@ public record Draft(
     return new Draft(topic, data, key, seq, maySkip, writer, seconds);
   }
 
-  /** Processes of 0.5.0 would heed neither a writer, nor a hidden topic, nor a time to keep it. */
-  public boolean needsNewLevel() {
-    return !writer.isNone() || topic.isHidden() || keepSeconds > 0;
-  }
-
   /** Whether a client port could have made these of one request. */
   public static boolean areWithinLimits(List<Draft> drafts) {
     return !drafts.isEmpty()

@@ -1,15 +1,11 @@
 package lantern.base.admission;
 
 import java.util.List;
-import java.util.Optional;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Topic;
 
-/**
- * Asks which feature level is in force, since a gateway does not know. The first replica answers by
- * itself. One of 0.6.0 passes it to the leader, whose answer counts as the first level.
- */
+/** A process of 0.7.0 asks its replica which feature level is in force, by a publish. */
 public final class LevelQuestion {
   private final Topic topic;
 
@@ -20,24 +16,11 @@ public final class LevelQuestion {
     this.topic = Topic.hidden(own.name(), "level").orElseThrow();
   }
 
-  public List<Draft> drafts() {
-    return List.of(Draft.question(topic));
-  }
-
   public boolean isIn(List<Draft> drafts) {
     return drafts.getFirst().topic().equals(topic);
   }
 
   public static List<Outcome> answer(FeatureLevel inForce) {
     return List.of(new Outcome.WrongSeq(inForce.number()));
-  }
-
-  /** Empty if no replica has answered. */
-  public static Optional<FeatureLevel> levelIn(Outcome outcome) {
-    return switch (outcome) {
-      case Outcome.WrongSeq(long number) -> Optional.of(FeatureLevel.nearest(number));
-      case Outcome.Refused.NOT_UPGRADED -> Optional.of(FeatureLevel.BASE);
-      default -> Optional.empty();
-    };
   }
 }

@@ -15,7 +15,7 @@ public sealed interface Outcome {
   /** It, or another draft of its topic in the same request, is not from the topic's owner. */
   record Owned(long head) implements Outcome {}
 
-  /** It was one of the server's own questions, which a lane's heads answer. Feature level 3. */
+  /** It was one of the server's own questions, which a lane's heads answer. */
   record Heads(Epoch epoch, List<Long> numbers) implements Outcome {}
 
   /** Not stored, and never will be. */
@@ -29,7 +29,7 @@ public sealed interface Outcome {
     /** It, or another draft of its topic, is a reset that would skip numbers without the grant. */
     MAY_NOT_SKIP,
 
-    /** Its request names a writer, and the cluster may still have processes that know of none. */
+    /** From a replica of 0.7.0 that has yet to learn the feature level, as on an empty folder. */
     NOT_UPGRADED,
     TOO_MANY_KEPT_VALUES
   }

@@ -1,17 +1,14 @@
 package lantern.base.admission;
 
-import static java.util.stream.Collectors.toSet;
 import static lantern.base.cluster.Invariants.check;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import lantern.base.topic.Topic;
 
 /**
@@ -76,28 +73,6 @@ public final class SplitRequest {
     for (var part : parts.values()) {
       send.accept(part.drafts, outcomes -> request.fill(part, outcomes));
     }
-  }
-
-  /** Refuses each topic that has a draft which needs an upgrade, and sends the other topics on. */
-  public static void refuseUntilUpgraded(
-      List<Draft> drafts,
-      Predicate<Draft> needsUpgrade,
-      Consumer<List<Outcome>> caller,
-      BiConsumer<List<Draft>, Consumer<List<Outcome>>> send) {
-    var refused = drafts.stream().filter(needsUpgrade).map(Draft::topic).collect(toSet());
-    if (refused.isEmpty()) {
-      send.accept(drafts, caller);
-      return;
-    }
-    split(
-        drafts,
-        refused::contains,
-        caller,
-        (part, answer) -> {
-          if (refused.contains(part.getFirst().topic()))
-            answer.accept(Collections.nCopies(part.size(), Outcome.Refused.NOT_UPGRADED));
-          else send.accept(part, answer);
-        });
   }
 
   private void fill(Part part, List<Outcome> answers) {

@@ -15,6 +15,12 @@ public enum FeatureLevel {
   private static final FeatureLevel[] ALL = values();
   public static final FeatureLevel NEWEST = ALL[ALL.length - 1];
 
+  /**
+   * Every process of this release has it in force. The levels below it only name what old folders
+   * and logs record.
+   */
+  public static final FeatureLevel OLDEST = RELEASE_0_7;
+
   private final String firstRelease;
 
   FeatureLevel(String firstRelease) {

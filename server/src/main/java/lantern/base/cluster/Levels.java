@@ -32,7 +32,7 @@ public final class Levels {
         new Folder() {
           @Override
           public FeatureLevel floor() {
-            return FeatureLevel.BASE;
+            return FeatureLevel.OLDEST;
           }
 
           @Override
@@ -52,14 +52,14 @@ public final class Levels {
   private final Release release;
   private final Folder folder;
   private volatile FeatureLevel floor;
-  private volatile FeatureLevel inForce = FeatureLevel.BASE;
+  private volatile FeatureLevel inForce = FeatureLevel.OLDEST;
   private volatile @Nullable Older older;
-  private volatile FeatureLevel oldestHeard = FeatureLevel.NEWEST;
 
   public Levels(Release release, Folder folder) {
     this.release = release;
     this.folder = folder;
     this.floor = folder.floor();
+    raiseFloor(FeatureLevel.OLDEST);
   }
 
   /** Whether this level's formats may be written. Once true, it stays so. */
@@ -98,7 +98,6 @@ public final class Levels {
    */
   public boolean admits(ReplicaId peer, FeatureLevel theirs, long nowNanos) {
     if (theirs.isBelow(floor)) return false;
-    if (theirs.isBelow(oldestHeard)) oldestHeard = theirs;
     if (theirs.isBelow(release.newest)
         && !(older instanceof Older last && nowNanos - last.heardAtNanos < NOTE_EVERY_NANOS)) {
       older = new Older(peer, nowNanos);
@@ -109,11 +108,6 @@ public final class Levels {
   /** The latest peer of an older release that was admitted. */
   public Optional<Older> older() {
     return Optional.ofNullable(older);
-  }
-
-  /** Whether a peer whose release lacks this level has ever been admitted. */
-  public boolean hasHeardOneWithout(FeatureLevel level) {
-    return oldestHeard.isBelow(level);
   }
 
   /** After this, the process cannot go back to a release that lacks the level. */

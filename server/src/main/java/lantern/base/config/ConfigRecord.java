@@ -18,10 +18,8 @@ import lantern.base.cluster.Residency;
  * What a replica has in force, and on what grounds. It goes by this until it has heard the logs.
  *
  * @param version that of its home's {@link HomeSettings} when it last obeyed them in full, or 0
- * @param narrowings how many orders narrowed a list under 0.6.0
  */
-public record ConfigRecord(
-    Config config, Basis basis, long version, int narrowings, RecalledBars recalled) {
+public record ConfigRecord(Config config, Basis basis, long version, RecalledBars recalled) {
   /** The {@code retention} and {@code max_hold} of a replica that cannot tell what they are. */
   static final Duration UNKNOWN_TIME = Duration.ofDays(4000);
 
@@ -45,16 +43,16 @@ public record ConfigRecord(
   }
 
   /** One that recalls no log. */
-  public ConfigRecord(Config config, Basis basis, long version, int narrowings) {
-    this(config, basis, version, narrowings, RecalledBars.NONE);
+  public ConfigRecord(Config config, Basis basis, long version) {
+    this(config, basis, version, RecalledBars.NONE);
   }
 
   public static ConfigRecord known(Config config) {
-    return new ConfigRecord(config, Basis.KNOWN, 0, 0);
+    return new ConfigRecord(config, Basis.KNOWN, 0);
   }
 
   static ConfigRecord assumed(Config config) {
-    return new ConfigRecord(config, Basis.ASSUMED, 0, 0);
+    return new ConfigRecord(config, Basis.ASSUMED, 0);
   }
 
   /** For a folder that 0.5.0 may have written. That release kept every home, and no record. */
@@ -74,7 +72,7 @@ public record ConfigRecord(
     }
     var closed = new Residency(Map.copyOf(lists), Set.of());
     var config = file.with(UNKNOWN_TIME, UNKNOWN_TIME, file.lanes(), file.replicas(), closed);
-    return new ConfigRecord(config, Basis.LOST, 0, 0);
+    return new ConfigRecord(config, Basis.LOST, 0);
   }
 
   /** For a gateway or an empty folder: the file, less what its region's replicas hold back. */
@@ -87,9 +85,9 @@ public record ConfigRecord(
 
   /** What the others' records tell a replica that no log has told anything. */
   ConfigRecord taught(Region own, List<PeerConfig> peers) {
-    var next = isKnown() ? withNarrowingsOf(peers) : guided(own, peers);
+    var next = isKnown() ? this : guided(own, peers);
     var all = peers.stream().map(it -> it.record().recalled).reduce(recalled, RecalledBars::plus);
-    return new ConfigRecord(next.config, next.basis, next.version, next.narrowings, all);
+    return new ConfigRecord(next.config, next.basis, next.version, all);
   }
 
   /**
@@ -117,16 +115,7 @@ public record ConfigRecord(
                       || (region.equals(own) && config.topology().keeps(own, home)));
     }
     boolean followsALog = guides.stream().anyMatch(it -> it.version > 0);
-    return new ConfigRecord(next, Basis.KNOWN, followsALog ? BORROWED : 0, oldest.narrowings);
-  }
-
-  /** Release 0.6.0 counts its orders to narrow, so that a replica can tell that it missed one. */
-  private ConfigRecord withNarrowingsOf(List<PeerConfig> peers) {
-    var older = peers.stream().filter(it -> it.logs().isEmpty()).map(PeerConfig::record).toList();
-    int most = older.stream().mapToInt(ConfigRecord::narrowings).max().orElse(0);
-    if (version > 0 || most <= narrowings) return this;
-    var newest = older.stream().filter(it -> it.narrowings == most).toList();
-    return new ConfigRecord(narrowed(config, newest), basis, version, most, recalled);
+    return new ConfigRecord(next, Basis.KNOWN, followsALog ? BORROWED : 0);
   }
 
   private static Config heldBack(Config file, List<ConfigRecord> records) {
@@ -181,22 +170,22 @@ public record ConfigRecord(
             config.maxHold(),
             lanes,
             ResidencySettings.written(config.residency()),
-            narrowings,
+            0, // A retired count, so that 0.7.0 has the same digest.
             isKnown());
     return UUID.nameUUIDFromBytes(parts.toString().getBytes(StandardCharsets.UTF_8))
         .getMostSignificantBits();
   }
 
   ConfigRecord with(Config other) {
-    return new ConfigRecord(other, basis, version, narrowings, recalled);
+    return new ConfigRecord(other, basis, version, recalled);
   }
 
   ConfigRecord with(RecalledBars other) {
-    return new ConfigRecord(config, basis, version, narrowings, other);
+    return new ConfigRecord(config, basis, version, other);
   }
 
   ConfigRecord withVersion(long other) {
-    return new ConfigRecord(config, basis, other, narrowings, recalled);
+    return new ConfigRecord(config, basis, other, recalled);
   }
 
   ConfigRecord withTimes(Duration retention, Duration maxHold) {

@@ -30,13 +30,15 @@ import org.yaml.snakeyaml.Yaml;
 
 /**
  * Records in a data folder what its replica keeps, and for how long, so that a restart is no order
- * to delete. The record is written as a config file, with only those settings. What 0.6.0 does not
- * know is in comments, since that release refuses an unknown setting.
+ * to delete. The record is written as a config file, with only those settings. The rest is in
+ * comments, since an older release refuses an unknown setting.
  */
 public final class InForceFile {
   private static final System.Logger LOG = System.getLogger(InForceFile.class.getName());
 
+  /** Earlier releases wrote it. It is passed over. */
   private static final String ORDERS = "residency_orders";
+
   private static final String BETWEEN = "---\n";
 
   private static final String ASSUMED = "# assumed";
@@ -148,10 +150,6 @@ public final class InForceFile {
 
   private static ConfigRecord recordIn(Path name, String text) {
     var top = Setting.parse(name, text.getBytes(UTF_8));
-    var count = top.find(ORDERS);
-    if (count.isPresent() && !count.get().text().matches("[0-9]{1,9}")) {
-      throw count.get().mistake("expected a count");
-    }
     return new ConfigRecord(
         ConfigReader.read(top, ORDERS),
         text.lines().anyMatch(ASSUMED::equals) ? Basis.ASSUMED : Basis.KNOWN,
@@ -161,7 +159,6 @@ public final class InForceFile {
             .mapToLong(it -> Long.parseLong(it.group(1)))
             .max()
             .orElse(0),
-        count.map(it -> Integer.valueOf(it.text())).orElse(0),
         BARS.matcher(text)
             .results()
             .map(InForceFile::barsIn)
@@ -232,7 +229,6 @@ public final class InForceFile {
     places.keySet().retainAll(regions.keySet());
     if (!places.isEmpty()) top.put("column_order", places);
     top.putAll(ResidencySettings.written(config.residency()));
-    if (record.narrowings() > 0) top.put(ORDERS, record.narrowings());
     top.put("regions", regions);
     // These are required, and come last, so a record that is cut short is not valid.
     List.of("auth", "client_tls", "peer_tls").forEach(unused -> top.put(unused, "none"));

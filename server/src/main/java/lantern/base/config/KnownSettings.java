@@ -164,7 +164,6 @@ final class KnownSettings {
         held,
         isConfirmed ? Basis.CONFIRMED : record.basis(),
         isConfirmed ? obeyedVersion(record, file) : record.version(),
-        record.narrowings(),
         recalled.within(held.topology()));
   }
 

@@ -14,8 +14,8 @@ import lantern.base.cluster.Region;
  * than a home.
  *
  * <p>A witness is a replica of a home that runs, or one whose count a witness has confirmed. The
- * home's log settles the matter, or below level 3 its replicas' word. Until then, any witness with
- * another count makes a dispute.
+ * home's log settles the matter, or until it has settings its replicas' word. Until then, any
+ * witness with another count makes a dispute.
  */
 final class LaneDisputes {
   private final Region own;

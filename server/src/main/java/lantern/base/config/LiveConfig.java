@@ -329,8 +329,7 @@ public final class LiveConfig implements Supplier<Config> {
     if (!(known.ownLog().orElse(null) instanceof HomeSettings log)) return;
     boolean isOrdered = hasOrder && proposer.isUnspentAt(log);
     if (isOrdered) {
-      // No entry can remove these. Below level 3, a dead region would hold that level back for
-      // good.
+      // No entry can remove these.
       Predicate<Region> isUnlogged = it -> file.in(it).isEmpty() && !log.regions().containsKey(it);
       // A rebuilt home's log may already admit a region, and then has nothing to commit either.
       var recalled = decided.recalled().afterOrder(file.topology(), known::of);

@@ -13,7 +13,7 @@ import lantern.base.settings.LoggedSettings;
  * What a replica tells the others of its config.
  *
  * @param file the last valid one that it has read, taken up or not
- * @param logs its word on each home's settings. Release 0.6.0 has none.
+ * @param logs its word on each home's settings
  * @param unproven the homes for whose count of lanes it is no witness: see {@link LaneDisputes}
  * @param disputed those of them that it refuses to serve
  */

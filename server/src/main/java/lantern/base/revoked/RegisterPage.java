@@ -44,7 +44,6 @@ public record RegisterPage(
   public record Wanted(long after, int maxRows) {
     private static final String TEXT = "\\[[0-9]{1,15},[0-9]{1,9}]";
 
-    /** Below feature level 3, the answer is only a refusal that gives the last number. */
     public List<Draft> questionTo(Region home) {
       byte[] text = ("[" + after + "," + maxRows + "]").getBytes(ISO_8859_1);
       return List.of(Draft.question(Revocation.noticesOf(home), text));

@@ -134,14 +134,6 @@ final class LaneNotes {
       else fullProjects.clear();
     } else if (outcome instanceof Outcome.WrongSeq) {
       startAfresh();
-    } else if (outcome == Outcome.Refused.NOT_UPGRADED && lastAnswered == 0) {
-      String message = "presence needs the upgrade to 0.6.0 to be finished; see `lantern status`";
-      for (LocalRoom room : List.copyOf(rooms.values())) {
-        room.admittedCount = 0;
-        refuseNewcomers(room, ErrorCode.NOT_READY, message);
-      }
-      List.copyOf(leavers).forEach(this::forget);
-      rooms.clear();
     } else {
       forgetUnheardRooms();
     }

@@ -41,7 +41,6 @@ final class HomeCoverage {
   private List<Mark> marks = List.of();
   private TokenCoverage coverage = new TokenCoverage(Long.MAX_VALUE, true);
   private boolean isWhole;
-  private boolean predatesCopying;
   private boolean hasNews;
 
   HomeCoverage(Region home, Topology listed, HeadFollowers heads) {
@@ -65,16 +64,6 @@ final class HomeCoverage {
     return isWhole;
   }
 
-  /** Nothing more is on its way from other homes, so older tokens need not wait for it. */
-  boolean isFinal() {
-    return isWhole || predatesCopying;
-  }
-
-  /** Says that homes do not copy yet. That holds until this one loses something. */
-  void notePredatesCopying() {
-    predatesCopying = true;
-  }
-
   /** Whether {@link #coverage} holds for a head of that epoch. */
   boolean appliesTo(Epoch epoch) {
     return history.epochs().contains(epoch);
@@ -87,8 +76,7 @@ final class HomeCoverage {
       var epochs = new ArrayList<>(history.epochs());
       for (int lane = 0; lane < epochs.size(); lane++) {
         Epoch seen = marks.get(lane).topic.epoch();
-        Epoch earlier = seen.equals(Epoch.NONE) ? seen : epochs.set(lane, seen);
-        predatesCopying &= earlier.equals(seen) || earlier.equals(Epoch.NONE);
+        if (!seen.equals(Epoch.NONE)) epochs.set(lane, seen);
       }
       if (!epochs.equals(history.epochs())) {
         history = new HomeHistory(history.home(), List.copyOf(epochs));

@@ -72,7 +72,7 @@ final class HomeRevocations {
   private boolean ridesOutCuts;
 
   private boolean wasCutOff;
-  private boolean wasFinal;
+  private boolean wasWhole;
   private long notices;
 
   /** Notices were missed, and their heads may still be on the way. */
@@ -167,8 +167,8 @@ final class HomeRevocations {
   void actOnGaps() {
     if (!isOpen && followed.stream().anyMatch(it -> it.stage() != Stage.OPEN)) return;
     // A head that the home has taken back from its own register comes with no notice.
-    boolean hasJustCopied = coverage.isWhole() && !wasFinal;
-    wasFinal = coverage.isFinal();
+    boolean hasJustCopied = coverage.isWhole() && !wasWhole;
+    wasWhole = coverage.isWhole();
     if (hasJustCopied) noteGap();
     for (Highest one : highest) {
       if (!one.isNews) continue;
@@ -223,8 +223,7 @@ final class HomeRevocations {
     boolean hasEveryNotice = notices == 0 || !hasGap;
     isCurrent =
         lagNanos <= Math.min(PROOF_NANOS, nowNanos - startedNanos)
-            || (hasEveryNotice && missing.areNoneSince(nowNanos - PROOF_NANOS))
-            || (isDated && !wasCutOff && notices == 0 && missing.isBeforeUpgrade());
+            || (hasEveryNotice && missing.areNoneSince(nowNanos - PROOF_NANOS));
     if (isCurrent) provenNanos = nowNanos;
     if (hasHealed) triesFromNanos = nowNanos;
     boolean hasHadTime = (ridesOutCuts && wasCutOff) || nowNanos - triesFromNanos > CATCH_UP_NANOS;

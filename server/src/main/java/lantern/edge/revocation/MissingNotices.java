@@ -37,7 +37,6 @@ final class MissingNotices {
   private long askedNanos;
   private long asked;
   private boolean isAsking;
-  private boolean wasEverCounted;
 
   MissingNotices(Region home, Revocations all) {
     this.home = home;
@@ -92,11 +91,6 @@ final class MissingNotices {
         && !all.recent.hasAllAfter(addedBeforeFetching.getAsLong());
   }
 
-  /** No home takes revocations yet. A process that has just started may say so wrongly. */
-  boolean isBeforeUpgrade() {
-    return answer == Outcome.Refused.NOT_UPGRADED && !wasEverCounted;
-  }
-
   boolean hasFailed() {
     return answer instanceof Outcome.Refused || answer instanceof Outcome.Unknown;
   }
@@ -106,9 +100,6 @@ final class MissingNotices {
     isAsking = false;
     answer = outcome;
     RegisterPage.in(outcome).ifPresent(page -> take(page, after));
-    // Below feature level 3 the answer names no epoch, and only a lower count shows another.
-    if (outcome instanceof Outcome.WrongSeq(long last))
-      count(new Cursor(last < after.seq() ? Epoch.NONE : after.epoch(), last));
   }
 
   private void take(RegisterPage page, Cursor after) {
@@ -119,12 +110,7 @@ final class MissingNotices {
         addedBeforeFetching = OptionalLong.of(added);
       advanceTo(new Cursor(page.epoch(), page.through()));
     }
-    count(new Cursor(page.epoch(), page.last()));
-  }
-
-  private void count(Cursor last) {
-    sent = last;
-    wasEverCounted = true;
+    sent = new Cursor(page.epoch(), page.last());
     countedNanos = all.nowNanos();
   }
 }

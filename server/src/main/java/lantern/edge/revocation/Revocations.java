@@ -36,9 +36,6 @@ public final class Revocations {
   /** After this, a subscriber gets {@code not_ready} for the homes that are still unknown. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(6);
 
-  /** A home that has yet to be heard looks cut off, so that is believed only after this long. */
-  private static final long ALONE_NANOS = SECONDS.toNanos(5);
-
   /** A home that a process has not come to know in this long may need an operator. */
   private static final long REPAIR_AFTER_NANOS = SECONDS.toNanos(10);
 
@@ -56,19 +53,12 @@ public final class Revocations {
   final RevocationMeters meters;
 
   private final Region own;
-  private final CopyingLevel copying;
   private final LongSupplier wallMillis;
   private final Map<Region, HomeRevocations> homes = new LinkedHashMap<>();
   private final Map<RevocationKey, KeyInUse> inUse = new LinkedHashMap<>();
   private final SequencedSet<Pass> waiting = new LinkedHashSet<>();
   private final Queue<Pass> voided = new ArrayDeque<>();
   private final List<DirectLookup> direct = new ArrayList<>();
-
-  /**
-   * It has known two homes, or all but those that were cut off. Until homes copy from each other,
-   * that stands in for a whole home.
-   */
-  private boolean hasSecondOpinion;
 
   /** Some known home has every revocation of the tokens that were issued from then on. */
   private long rememberedFromSecond = Long.MAX_VALUE;
@@ -83,7 +73,6 @@ public final class Revocations {
   private long nowNanos;
   private long startedNanos;
   private long tickedNanos;
-  private long aloneSinceNanos;
 
   /**
    * @param recentBytes for the table of recent revocations
@@ -102,7 +91,6 @@ public final class Revocations {
       long nowNanos) {
     this.topology = topology;
     this.own = own;
-    this.copying = new CopyingLevel(own, this);
     this.freshness = freshness;
     this.wallMillis = wallMillis;
     this.publisher = publisher;
@@ -147,7 +135,6 @@ public final class Revocations {
   public void start() {
     if (!homes.isEmpty()) return;
     startedNanos = nowNanos;
-    aloneSinceNanos = nowNanos;
     tick();
   }
 
@@ -231,7 +218,7 @@ public final class Revocations {
   private boolean hasAllThatIsLeft(HomeRevocations home) {
     return home.hasBeenKnown()
         && home.remembersFromSecond() <= rememberedFromSecond
-        && (home.coverage().isWhole() || (home.coverage().isFinal() && hasSecondOpinion));
+        && home.coverage().isWhole();
   }
 
   private boolean hasVoucher(TokenId token) {
@@ -310,7 +297,6 @@ public final class Revocations {
     // A mark that has just been read may be later than the notices that have been taken.
     heads.takeNews();
     for (var home : homes.values()) home.actOnGaps();
-    hasSecondOpinion = hasSecondOpinion || findsSecondOpinion();
     dateHistories();
     isStarting = false;
     for (var home : homes.values()) isStarting |= home.isWorthWaitingFor();
@@ -336,18 +322,6 @@ public final class Revocations {
     for (KeyInUse user : inUse.values()) voided.addAll(user.voidPasses());
   }
 
-  private boolean findsSecondOpinion() {
-    var unknown = homes.keySet().stream().filter(home -> !isKnown(home)).toList();
-    int known = homes.size() - unknown.size();
-    if (known == 0 || !unknown.stream().allMatch(home -> freshness.of(home).cutOff()))
-      aloneSinceNanos = nowNanos;
-    return known > 1 || unknown.isEmpty() || nowNanos - aloneSinceNanos > ALONE_NANOS;
-  }
-
-  private boolean isKnown(Region home) {
-    return homes.get(home) instanceof HomeRevocations it && it.hasBeenKnown();
-  }
-
   private void tick() {
     tickedNanos = nowNanos;
     List<Region> listed = topology.homesKeptIn(own);
@@ -363,9 +337,6 @@ public final class Revocations {
     heads.retry();
     takeNews();
     for (var home : homes.values()) home.settle(standings.next());
-    var unmarked =
-        homes.values().stream().map(HomeRevocations::coverage).filter(it -> !it.isFinal()).toList();
-    if (!unmarked.isEmpty()) copying.ask(() -> unmarked.forEach(HomeCoverage::notePredatesCopying));
     for (Pass pass : waiting.stream().filter(it -> !mustWait(it)).toList()) {
       if (waiting.remove(pass)) pass.judged();
     }

@@ -1,6 +1,5 @@
 package lantern.node.admin;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -186,12 +185,6 @@ public record ReplicaState(
       otherClusters = Objects.requireNonNullElse(otherClusters, List.of());
       unresolved = Objects.requireNonNullElse(unresolved, List.of());
       otherReleases = Objects.requireNonNullElse(otherReleases, List.of());
-    }
-
-    /** The console and {@code lantern status} of 0.5.0 fail without this field. */
-    @JsonProperty
-    Map<String, Long> otherFormats() {
-      return Map.of();
     }
   }
 

@@ -15,7 +15,8 @@ import lantern.node.admin.ReplicaState.Upgrade;
  *
  * @param level the lowest that any replica is at, or 0 if none answers. One whose release the
  *     others have left behind does not count, since they refuse it.
- * @param newestLevel the highest that this release, or any replica's, has
+ * @param newestLevel the highest that this release, or any replica's, has. A cluster that is too
+ *     old for this release must first reach the oldest that this one has.
  * @param canGoBack no replica refuses the releases of {@code level} yet
  * @param waitsFor what must be mended before the level can rise, even on an order
  * @param trialLeftMs the least time before it rises by itself
@@ -37,7 +38,10 @@ public record UpgradeView(
             .mapToInt(Upgrade::level)
             .min()
             .orElse(0);
-    int newest = Math.max(FeatureLevel.NEWEST.number(), highest(upgrades, Upgrade::newestLevel));
+    int newest =
+        0 < reached && reached < FeatureLevel.OLDEST.number()
+            ? FeatureLevel.OLDEST.number()
+            : Math.max(FeatureLevel.NEWEST.number(), highest(upgrades, Upgrade::newestLevel));
     if (level == newest) return new UpgradeView(level, newest, false, List.of(), 0);
 
     var waitsFor = new ArrayList<String>();

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import lantern.base.cluster.FeatureLevel;
 import lantern.base.config.Config;
 import lantern.base.config.LiveConfig;
 import lantern.node.admin.AdminClient;
@@ -37,7 +36,7 @@ final class ConfigCommand {
     Config config = configOption.load();
     try (var client = new AdminClient(config)) {
       Predicate<ReplicaState> hasFile = it -> hasTaken(it, config);
-      var answers = await(client, config, hasFile.and(ConfigCommand::canApply), PATIENCE, () -> {});
+      var answers = await(client, config, hasFile, PATIENCE, () -> {});
       var others = states(answers).filter(hasFile.negate()).toList();
       if (!others.isEmpty()) {
         others.forEach(it -> complain(it.replica(), whyNot(it, config)));
@@ -46,16 +45,6 @@ final class ConfigCommand {
         return 1;
       }
       var pending = states(answers).flatMap(it -> it.configPending().stream()).distinct().toList();
-      if (!states(answers).allMatch(ConfigCommand::canApply)) {
-        System.err.println(
-            "lantern: nothing was applied. Below feature level %d an order can only remove regions, so first run `lantern upgrade finish`."
-                .formatted(FeatureLevel.RELEASE_0_7.number()));
-        if (pending.stream().anyMatch(it -> it.startsWith(LiveConfig.REMOVAL))) {
-          System.err.println(
-              "lantern: a region that is down holds the level back. To remove it first, take the other pending changes out of the file for now, and run this again.");
-        }
-        return 1;
-      }
       pending.forEach(what -> System.out.println("Applying: " + Terminal.oneLine(what)));
       Predicate<ReplicaState> isDone = it -> hasApplied(it, config);
       if (!pending.isEmpty()) {
@@ -95,11 +84,6 @@ final class ConfigCommand {
     return replica.configId().equals(config.id())
         ? "has not applied it"
         : "has another config file";
-  }
-
-  private static boolean canApply(ReplicaState replica) {
-    return replica.upgrade().level() >= FeatureLevel.RELEASE_0_7.number()
-        || replica.configPending().stream().allMatch(it -> it.startsWith(LiveConfig.REMOVAL));
   }
 
   /** Gives the answers once all that have a state are so, or patience has run out. */

@@ -89,8 +89,7 @@ final class RevokeCommand implements Callable<Integer> {
       complain(
           "the config file at " + url + " lacks a home that others list; see `lantern status`");
     } else if (answer.homes.containsValue("not_ready")) {
-      complain(
-          "a home is not yet heard, or the upgrade to 0.6.0 is unfinished; see `lantern status`");
+      complain("a home is not yet heard; see `lantern status`");
     }
     if (response.statusCode() == 200) return true;
     String advice = "not every home has stored it; run this again";

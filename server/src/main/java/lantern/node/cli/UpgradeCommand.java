@@ -25,9 +25,11 @@ final class UpgradeCommand {
   int finish(@Mixin ConfigOption configOption) throws InterruptedException {
     Config config = configOption.load();
     try (var client = new AdminClient(config)) {
+      int goal = 0;
       for (int round = 0; ; round++) {
         var view = client.view(Credentials.forAdmin(config));
-        if (view.upgrade().hasFinished()) {
+        if (round == 0) goal = view.upgrade().newestLevel();
+        if (view.upgrade().level() >= goal) {
           System.out.println(view.upgrade().describe());
           return 0;
         }

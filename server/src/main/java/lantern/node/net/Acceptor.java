@@ -147,7 +147,7 @@ final class Acceptor {
             channels.cluster,
             channels.homes(),
             channels.inForce());
-    connection.send(releases.explained(answer, greeting).encode(), new byte[0]);
+    connection.send(answer.encode(), new byte[0]);
     connection.flush();
     return connection;
   }

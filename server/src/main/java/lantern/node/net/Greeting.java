@@ -97,7 +97,7 @@ record Greeting(
   byte[] encode() {
     var out = new WireWriter().text(PRODUCT).number(FORMATS_BEFORE_LEVELS + levels.floor);
     out.text(from.name()).text(to.name()).text(cluster).number(purpose);
-    // Four retired fields, which 0.5.0 reads: a number, two texts and a list.
+    // Four retired fields, which 0.7.0 still reads: a number, two texts and a list.
     out.int64(0).text("").text("").packed(List.<Integer>of(), out::int32);
     homes.write(out.number(levels.newest));
     inForce.ifPresent(out::int64);

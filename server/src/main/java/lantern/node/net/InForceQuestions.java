@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.base.access.PeerTls;
+import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -40,7 +42,7 @@ public final class InForceQuestions {
 
   private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(5);
 
-  /** A replica of 0.5.0, or one that has lost its record, hangs up with no answer. */
+  /** A replica that has lost its record hangs up with no answer. */
   private record Call(Region region, Connection connection, AtomicBoolean isAnswered) {}
 
   private final ReplicaId self;
@@ -71,6 +73,19 @@ public final class InForceQuestions {
     var few = regions.stream().flatMap(it -> fewOf(file.in(it))).toList();
     ask(few, answers::add, WAIT_AT_START_NANOS);
     return List.copyOf(answers);
+  }
+
+  /**
+   * Throws if the replicas that were asked still run below the oldest level of this release. They
+   * may have peers that could not read what this process would write.
+   */
+  public void refuseOlderCluster() throws IOException {
+    if (!(channels.releases.peerOfOlderCluster().orElse(null) instanceof ReplicaId peer)) return;
+    throw new IOException(
+        ("%s runs below feature level %d, and this release cannot start beside it. Either bring"
+                + " every process to Lantern %s and run `lantern upgrade finish`, or stop every"
+                + " process before you start this release. Nothing has been changed")
+            .formatted(peer, FeatureLevel.OLDEST.number(), FeatureLevel.OLDEST.firstRelease()));
   }
 
   /** See {@link LiveConfig.Subject#ask}, and {@link LiveConfig#digest}. */

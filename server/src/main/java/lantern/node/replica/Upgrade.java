@@ -162,23 +162,6 @@ final class Upgrade implements Endpoint {
     isStopping = true;
   }
 
-  /**
-   * A home that is added, rebuilt or restored starts at an early level, whatever is in force
-   * elsewhere.
-   */
-  boolean mayBeBehind(boolean hasNewEpoch, long nowNanos) {
-    if (levels.allows(newest)) return false;
-    if (levels.inForce().isBelow(ofAny(Notice::inForce))) return true;
-    if (levels.older().isPresent() || regions.stream().allMatch(this::isOwnOrHeard)) return false;
-    return hasNewEpoch
-        || levels.inForce() == FeatureLevel.BASE
-        || nowNanos - startedAtNanos <= FRESH_NANOS;
-  }
-
-  private boolean isOwnOrHeard(List<ReplicaId> region) {
-    return region.stream().anyMatch(id -> !wan.isOfOtherRegion(id) || heard.containsKey(id));
-  }
-
   UpgradeReport report(long nowNanos) {
     return new UpgradeReport(
         levels.inForce(),
@@ -218,7 +201,7 @@ final class Upgrade implements Endpoint {
     for (var id : others) {
       if (!(heard.get(id) instanceof Heard(var notice, long atNanos))
           || atNanos < sinceNanos
-          || notice.listed != listed) return FeatureLevel.BASE;
+          || notice.listed != listed) return FeatureLevel.OLDEST;
       lowest = lowest.min(part.apply(notice));
     }
     return lowest;
@@ -226,11 +209,12 @@ final class Upgrade implements Endpoint {
 
   /** One stray cannot speak for a region, whose entries may already be of that level. */
   private FeatureLevel inForceInMostOfARegion() {
-    var highest = FeatureLevel.BASE;
+    var highest = FeatureLevel.OLDEST;
     for (var replicas : regions) {
       var rising =
           replicas.stream()
-              .map(id -> heard.get(id) instanceof Heard it ? it.notice.inForce : FeatureLevel.BASE)
+              .map(
+                  id -> heard.get(id) instanceof Heard it ? it.notice.inForce : FeatureLevel.OLDEST)
               .sorted()
               .toList();
       highest = highest.max(rising.get((rising.size() - 1) / 2));
@@ -241,7 +225,7 @@ final class Upgrade implements Endpoint {
   private FeatureLevel ofAny(Function<Notice, FeatureLevel> part) {
     return heard.values().stream()
         .map(it -> part.apply(it.notice))
-        .reduce(FeatureLevel.BASE, FeatureLevel::max);
+        .reduce(FeatureLevel.OLDEST, FeatureLevel::max);
   }
 
   private Notice own(long nowNanos) {

@@ -73,6 +73,7 @@ public final class GatewayServer implements LiveConfig.Subject {
     this.self = new ReplicaId(name);
     this.questions = new InForceQuestions(file, self, security.peerTls(), AddressBook.none());
     var replicas = questions.askAtStart(file, List.of(region));
+    questions.refuseOlderCluster();
     var former = ConfigRecord.inherited(file, region, replicas);
     this.live = new LiveConfig(former, file, region, Optional.empty(), replicas);
     var config = live.get();

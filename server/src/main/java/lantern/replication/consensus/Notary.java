@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Region;
 import lantern.base.log.Testimony;
 import lantern.base.seal.HomeSeals;
@@ -32,8 +31,6 @@ final class Notary {
 
   /** The most that leave a seal of eight lanes the room to carry another. */
   private static final int FORMER_EPOCHS = 12;
-
-  private static final int FORMER_EPOCHS_OF_EACH_LANE = 3;
 
   private record Claim(int lane, SealedEntry entry) {
     Finding judgedBy(Function<Testimony, Finding> judge) {
@@ -125,11 +122,8 @@ final class Notary {
         ends.map(it -> new EpochEnd(it.epoch(), it.position(), it.term())).toList());
   }
 
-  /** One lane speaks for all, but not to a leader of 0.6.0. */
-  private int formerEpochs(int lane) {
-    if (!groups.getFirst().host.levels.allows(FeatureLevel.RELEASE_0_7)) {
-      return FORMER_EPOCHS_OF_EACH_LANE;
-    }
+  /** One lane speaks for all. */
+  private static int formerEpochs(int lane) {
     return lane == 0 ? FORMER_EPOCHS : 0;
   }
 

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import lantern.base.cluster.FeatureLevel;
 import lantern.base.log.Lane;
 import lantern.base.settings.HomeSettings;
 import lantern.base.settings.LoggedSettings;
@@ -43,7 +42,6 @@ public final class SettingsLog {
   }
 
   public void propose(HomeSettings next, long nowNanos) {
-    if (!host.levels.allows(FeatureLevel.RELEASE_0_7)) return;
     proposal = next;
     proposedUntilNanos = nowNanos + PROPOSAL_NANOS;
   }

@@ -10,8 +10,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import lantern.base.admission.PublishService;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
@@ -65,7 +63,6 @@ public final class RevocationCopier {
   private final Topology topology;
   private final List<Lane> homeLanes;
   private final Leaders leaders;
-  private final Levels levels;
   private final PublishService publisher;
   private final LongSupplier wallMillis;
   private final Register register;
@@ -79,7 +76,6 @@ public final class RevocationCopier {
       Topology topology,
       List<Lane> homeLanes,
       Leaders leaders,
-      Levels levels,
       Publishing publishing,
       LongSupplier wallMillis,
       long startNanos) {
@@ -87,7 +83,6 @@ public final class RevocationCopier {
     this.topology = topology;
     this.homeLanes = homeLanes;
     this.leaders = leaders;
-    this.levels = levels;
     this.publisher =
         (drafts, _, answer) ->
             publishing.publish(
@@ -116,9 +111,7 @@ public final class RevocationCopier {
     reviewAtNanos = nowNanos + REVIEW_NANOS;
     var epochs = homeLanes.stream().map(lane -> lane.committed().epoch()).toList();
     var lineage = leaders.appender(register.lane().number()).map(Appender::lineage).orElse(null);
-    if (!levels.allows(FeatureLevel.RELEASE_0_7)
-        || lineage == null
-        || epochs.contains(Epoch.NONE)) {
+    if (lineage == null || epochs.contains(Epoch.NONE)) {
       round = null;
       return;
     }

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.log.LaneIndex;
 import lantern.base.log.LaneIndex.Numbered;
 import lantern.base.revoked.Register;
@@ -19,20 +17,16 @@ import lantern.base.topic.Topic;
 import lantern.replication.history.Lineage;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps the home's {@link Register} while one batch is being numbered. Release 0.6.0 takes its
- * records for resets of topics that nobody reads, so only its pages wait for the feature level.
- */
+/** Keeps the home's {@link Register} while one batch is being numbered. */
 final class Registrar {
   /** Makes one for each batch. */
-  record Office(Register register, Levels levels) {
+  record Office(Register register) {
     Registrar open(LaneIndex index, Epoch epoch, Lineage lineage) {
-      return new Registrar(register, levels, index, epoch, lineage);
+      return new Registrar(register, index, epoch, lineage);
     }
   }
 
   private final Register register;
-  private final Levels levels;
   private final LaneIndex index;
   private final Epoch epoch;
   private final Lineage lineage;
@@ -40,18 +34,15 @@ final class Registrar {
   /** Null until the batch may have a notice. */
   private Register.@Nullable Extent extent;
 
-  private Registrar(
-      Register register, Levels levels, LaneIndex index, Epoch epoch, Lineage lineage) {
+  private Registrar(Register register, LaneIndex index, Epoch epoch, Lineage lineage) {
     this.register = register;
-    this.levels = levels;
     this.index = index;
     this.epoch = epoch;
     this.lineage = lineage;
   }
 
   boolean keeps(Topic topic) {
-    return topic.equals(register.notices())
-        && !levels.release().newest().isBelow(FeatureLevel.RELEASE_0_7);
+    return topic.equals(register.notices());
   }
 
   /**
@@ -65,7 +56,6 @@ final class Registrar {
         var last = new Cursor(epoch, index.lastSeq(draft.topic()));
         return Optional.of(new Outcome.Stored(last, true));
       }
-      if (!levels.allows(FeatureLevel.RELEASE_0_7)) return Optional.empty();
       return RegisterPage.Wanted.in(draft)
           .map(wanted -> register.page(wanted, epoch, lineage.lastKeepingTerm(), index::lastSeq))
           .map(RegisterPage::asOutcome);

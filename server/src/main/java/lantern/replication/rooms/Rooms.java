@@ -10,8 +10,6 @@ import java.util.function.Supplier;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.fairness.Shares;
 import lantern.base.log.Lane;
 import lantern.base.peer.WireReader;
@@ -34,11 +32,7 @@ public final class Rooms {
    * @param maxBytes of the heap
    */
   public record Means(
-      Topics stored,
-      Levels levels,
-      Supplier<Duration> retention,
-      LongSupplier wallMillis,
-      long maxBytes) {}
+      Topics stored, Supplier<Duration> retention, LongSupplier wallMillis, long maxBytes) {}
 
   private final List<Lane> homeLanes;
   private final Means means;
@@ -77,8 +71,7 @@ public final class Rooms {
     for (int lane = 0; lane < lanes.length; lane++) {
       Lane copy = homeLanes.get(lane);
       archives.get(lane).observe(copy.committed(), copy.workingAtNanos(), wallMillis, nowNanos);
-      // A port of 0.6.0 would pass a handover on to its clients.
-      if (lanes[lane] instanceof LaneRooms led && means.levels.allows(FeatureLevel.RELEASE_0_7)) {
+      if (lanes[lane] instanceof LaneRooms led) {
         led.storeHandovers(Math.max(renewalNanos, LEAST_RENEWAL_NANOS));
       }
     }

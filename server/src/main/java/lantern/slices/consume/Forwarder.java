@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
-import lantern.base.admission.SplitRequest;
 import lantern.base.fairness.FairQueue;
 import lantern.base.peer.WireReader;
 import lantern.slices.message.SliceReply;
@@ -48,16 +47,7 @@ final class Forwarder {
 
   void send(Contact to, long nowNanos) {
     while (!held.isEmpty() && to.isAnswering(nowNanos) && to.link.queuedBytes() < LINK_FULL_BYTES) {
-      var call = held.takeNext().item();
-      if (to.status().readsWriters()) {
-        send(call, to, nowNanos);
-        continue;
-      }
-      SplitRequest.refuseUntilUpgraded(
-          call.drafts,
-          Draft::needsNewLevel,
-          call.caller,
-          (part, answer) -> send(new Call(part, call.askedAtNanos, answer), to, nowNanos));
+      send(held.takeNext().item(), to, nowNanos);
     }
   }
 

@@ -1,11 +1,9 @@
 package lantern.node.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
 import java.util.List;
 import lantern.node.admin.ReplicaState.Upgrade;
 import org.junit.jupiter.api.Test;
@@ -48,6 +46,12 @@ class UpgradeViewTest {
   }
 
   @Test
+  void aClusterThatIsTooOldForThisReleaseIsFirstBroughtToLevelThree() {
+    lisbon.upgrade = sydney.upgrade = new Upgrade(2, 2, 3, null, 60_000);
+    assertEquals(new UpgradeView(2, 3, true, List.of(), 60_000), view(0));
+  }
+
+  @Test
   void oneRaisedFloorEndsTheWayBack() {
     lisbon.upgrade = new Upgrade(3, 3, 4, null, 0);
     sydney.upgrade = new Upgrade(3, 4, 4, null, 0);
@@ -57,12 +61,5 @@ class UpgradeViewTest {
   @Test
   void aClusterThatIsDownHasNotFinished() {
     assertFalse(UpgradeView.of(List.of(lisbon.view(3))).hasFinished());
-  }
-
-  @Test
-  void aStateKeepsTheFieldThatTheToolsOf050Need() throws IOException {
-    String json = Json.write(lisbon.of(1));
-    assertTrue(json.contains("\"other_formats\":{}"), json);
-    assertEquals(lisbon.of(1), Json.read(json.getBytes(UTF_8), ReplicaState.class));
   }
 }

@@ -48,7 +48,7 @@ class InForceQuestionsTest {
             new Bars(5, Set.of(north, new Region("south")), true),
             north,
             new Bars(6, Set.of(), false));
-    var record = new ConfigRecord(theirs, ConfigRecord.Basis.ASSUMED, 7, 2, new RecalledBars(bars));
+    var record = new ConfigRecord(theirs, ConfigRecord.Basis.ASSUMED, 7, new RecalledBars(bars));
     var settings =
         new HomeSettings(
             7,

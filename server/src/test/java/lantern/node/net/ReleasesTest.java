@@ -2,6 +2,7 @@ package lantern.node.net;
 
 import static lantern.node.net.Loopback.A;
 import static lantern.node.net.Loopback.B;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,6 +16,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.base.config.Config;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The peer port, against the bytes that other releases greet it with. */
 @Timeout(60)
@@ -48,39 +52,36 @@ class ReleasesTest {
   }
 
   @Test
-  void aCallerOf040IsRefusedAndBothEndsNameTheWayUp() throws IOException {
-    try (var caller = call(of040())) {
-      assertContains("Upgrade every process to 0.5.0 first", nameAsOldReleasesReadIt(caller));
-      assertContains("refuses a at 127.0.0.1, which is too old", refusal());
-      assertContains("Upgrade every process to 0.5.0 first", refusal());
-      assertEquals(Optional.empty(), levels.older());
+  void callersOfEveryReleaseBefore070AreRefusedAndTheCureIsNamed() throws IOException {
+    for (var greeting : List.of(start(1).number(2), of040(), of050(), of(1, 2), of(2, 2))) {
+      try (var caller = call(greeting)) {
+        var answer = read(caller);
+        answer.text();
+        assertEquals(5, answer.number(), "a peer format that they refuse");
+        assertContains("refuses a at 127.0.0.1, which is too old", refusal());
+        assertContains("Stop it, and start it on Lantern 0.7.0 or later", refusal());
+        assertEquals(Optional.empty(), levels.older());
+      }
     }
   }
 
   @Test
-  void soIsOneOfAnEarlierPeerFormat() throws IOException {
-    try (var caller = call(start(1).number(2))) {
-      read(caller);
-      assertContains("Upgrade every process to 0.5.0 first", refusal());
-    }
-  }
-
-  @Test
-  void aReplicaOf040ThatAnswersIsHungUpOn() throws Exception {
+  void aReplicaOf060ThatAnswersIsHungUpOn() throws Exception {
     var link = b.loop.submit(() -> b.network.dial(A, Service.RELAY)).get();
     try (var called = portOfA.accept()) {
       read(called);
-      send(called, of040().toBytes());
+      send(called, of(2, 2).toBytes());
       while (!b.loop.submit(link::isClosed).get()) Thread.onSpinWait();
     }
-    assertContains("Upgrade every process to 0.5.0 first", refusal());
+    assertContains("start it on Lantern 0.7.0 or later", refusal());
     assertEquals(0, b.frames.get());
   }
 
+  /** Its gateways, and its replicas on empty folders, have the first floor. */
   @Test
-  void aCallerOf050IsHeardAndHoldsTheLevelBack() throws IOException {
-    try (var caller = call(of050())) {
-      assertEquals(cluster, nameAsOldReleasesReadIt(caller));
+  void aCallerOf070IsHeardWhateverItsFloorAndHoldsTheLevelBack() throws IOException {
+    try (var caller = call(of(1, 3))) {
+      read(caller);
       send(caller, new byte[16]);
       while (b.frames.get() == 0) Thread.onSpinWait();
       assertEquals(A, levels.older().orElseThrow().peer());
@@ -89,34 +90,37 @@ class ReleasesTest {
   }
 
   @Test
-  void itsConnectionEndsWhenTheFloorRisesAndItsNextCallIsToldWhy() throws IOException {
-    try (var caller = call(of050())) {
+  void itsConnectionEndsWhenTheFloorRisesAndItsNextCallIsRefused() throws IOException {
+    try (var caller = call(of(3, 3))) {
       read(caller);
-      levels.raiseFloor(FeatureLevel.RELEASE_0_6);
+      levels.raiseFloor(FeatureLevel.RELEASE_0_8);
       send(caller, new byte[16]);
       assertThrows(IOException.class, () -> read(caller));
       assertEquals(0, b.frames.get());
     }
-    try (var caller = call(of050())) {
-      assertContains("needs Lantern 0.6.0 or later", nameAsOldReleasesReadIt(caller));
-      assertContains("needs Lantern 0.6.0 or later", refusal());
+    try (var caller = call(of(3, 3))) {
+      read(caller);
+      assertContains("start it on Lantern 0.8.0 or later", refusal());
     }
   }
 
-  @Test
-  void aCallFromAboveTheFirstLevelIsInAFormatThat050Refuses() throws Exception {
-    levels.raiseFloor(FeatureLevel.RELEASE_0_6);
-    b.loop.submit(() -> b.network.dial(A, Service.RELAY)).get();
-    try (var called = portOfA.accept()) {
-      var greeting = read(called);
-      greeting.text();
-      assertEquals(4, greeting.number());
-    }
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 2", "1, 3", "2, 3"})
+  void aProcessDoesNotStartBesideAClusterBelowTheOldestLevel(int floor, int newest)
+      throws Exception {
+    var refusal =
+        assertThrows(IOException.class, askAtStart(of(floor, newest))::refuseOlderCluster);
+    assertContains("a runs below feature level 3", refusal.getMessage());
+    assertContains("run `lantern upgrade finish`, or stop every process", refusal.getMessage());
   }
 
   @Test
-  void butARollCallStillReachesAnOldImageOf050() throws Exception {
-    levels.raiseFloor(FeatureLevel.RELEASE_0_6);
+  void itStartsBesideOneThatHasReachedIt() throws Exception {
+    assertDoesNotThrow(askAtStart(of(3, 3))::refuseOlderCluster);
+  }
+
+  @Test
+  void aRollCallStillReachesAnOldImageOf050() throws Exception {
     b.loop.submit(() -> b.network.dial(A, Service.ROLL_CALL)).get();
     try (var called = portOfA.accept()) {
       assertEquals(cluster, nameAsOldReleasesReadIt(called));
@@ -146,6 +150,23 @@ class ReleasesTest {
 
   private WireWriter of050() {
     return withSender(of040());
+  }
+
+  private WireWriter of(int floor, int newest) {
+    return withSender(start(2 + floor).text(cluster).number(RELAY)).number(newest);
+  }
+
+  private InForceQuestions askAtStart(WireWriter answer) throws Exception {
+    var questions = new InForceQuestions(config, B, Optional.empty(), AddressBook.none());
+    var asked =
+        CompletableFuture.runAsync(() -> questions.askAtStart(config, config.topology().regions()));
+    try (var called = portOfA.accept()) {
+      read(called);
+      send(called, answer.toBytes());
+      called.shutdownOutput();
+      asked.get();
+    }
+    return questions;
   }
 
   private static WireWriter withSender(WireWriter out) {

@@ -50,14 +50,14 @@ class DisputedLanesTest {
 
   @Test
   void witnessesTellARegionBeforeAnyLogHasSettings() {
-    files.stayBelowTheLevel();
+    files.dropProposals(true);
     world.cut(world.in(1), List.of(added));
     assertOnlyTheseWithhold(world.in(1));
   }
 
   @Test
   void andAGateway() {
-    files.stayBelowTheLevel();
+    files.dropProposals(true);
     assertOnlyTheseWithhold(
         world.hosts().stream().filter(it -> it.region.equals(gateway.region)).toList());
   }

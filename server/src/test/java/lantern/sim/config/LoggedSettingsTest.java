@@ -13,8 +13,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 import lantern.base.config.Config;
@@ -326,8 +324,7 @@ class LoggedSettingsTest {
     var narrow = first.with(nowhere);
     var bars = new RecalledBars.Bars(Integer.MAX_VALUE, Set.of(abroad.region), true);
     var drilled =
-        new ConfigRecord(
-            narrow, ConfigRecord.Basis.KNOWN, 0, 0, new RecalledBars(Map.of(home, bars)));
+        new ConfigRecord(narrow, ConfigRecord.Basis.KNOWN, 0, new RecalledBars(Map.of(home, bars)));
     files.start(voters.getLast().kill(), first, drilled);
     world.runFor(ofSeconds(15));
     give(narrow);
@@ -395,25 +392,25 @@ class LoggedSettingsTest {
   }
 
   @Test
-  void anUpgradeAppliesNothingThatIsPendingAndTakesNoOrderUntilItIsFinished() {
-    startBelowTheLevel();
+  void theFirstSettingsOfAnOldLogApplyNothingThatIsPending() {
+    startWithOldLogs();
     give(drastic);
     files.apply(drastic);
     world.runFor(ofSeconds(10));
-    finishTheUpgrade();
+    letLogsTakeSettings();
     assertInForce(first);
     files.applyUntilDone(drastic);
   }
 
   @Test
   void theFirstSettingsAreNotThoseOfOneOddRecord() {
-    startBelowTheLevel();
+    startWithOldLogs();
     var leader = leaderOfFirstLane();
     var narrow = first.with(nowhere);
     files.start(leader.kill(), narrow, ConfigRecord.known(narrow));
     world.runUntil(
         "it leads again", () -> world.leaders(world.topology.lanes().getFirst()).contains(leader));
-    finishTheUpgrade();
+    letLogsTakeSettings();
     assertEquals(first, files.inForce(abroad).config());
     give(first);
     files.applyUntilDone(first);
@@ -422,10 +419,10 @@ class LoggedSettingsTest {
 
   @Test
   void norDoTheyBarARegionThatAnOlderReleaseHasAdmitted() {
-    startBelowTheLevel();
+    startWithOldLogs();
     voters.forEach(it -> files.start(it.kill(), first, ConfigRecord.known(first.with(nowhere))));
     world.runFor(ofSeconds(10));
-    finishTheUpgrade();
+    letLogsTakeSettings();
     assertTrue(files.logged(home).allows(abroad.region));
     files.applyUntilDone(first);
     assertTrue(files.logged(home).exist());
@@ -480,19 +477,19 @@ class LoggedSettingsTest {
   }
 
   @Test
-  void aDeadRegionCanBeRemovedSoThatAnUpgradeCanFinish() {
-    startBelowTheLevel();
+  void aDeadRegionCanBeRemovedBeforeAnOldLogHasSettings() {
+    startWithOldLogs();
     abroad.kill();
     var without = files.listing(world.machines.subList(0, 4), ofMinutes(10));
     give(without);
     files.applyUntilDone(without);
-    finishTheUpgrade();
+    letLogsTakeSettings();
     assertEquals(Set.copyOf(without.topology().regions()), files.logged(home).regions().keySet());
   }
 
   @Test
   void aBackupFromBeforeSuchARemovalCarriesItOutToo() {
-    startBelowTheLevel();
+    startWithOldLogs();
     var without = files.listing(world.machines.subList(0, 4), ofMinutes(10));
     var old = voters.getLast();
     var disk = old.snapshot();
@@ -500,7 +497,7 @@ class LoggedSettingsTest {
     abroad.kill();
     give(without);
     files.applyUntilDone(without);
-    finishTheUpgrade();
+    letLogsTakeSettings();
     files.start(old.restore(disk), first, record);
     world.runFor(ofSeconds(15));
     give(without);
@@ -553,23 +550,17 @@ class LoggedSettingsTest {
     world.runFor(ofSeconds(8));
   }
 
-  private void startBelowTheLevel() {
-    files.stayBelowTheLevel();
+  private void startWithOldLogs() {
+    files.dropProposals(true);
     start(first);
-    world.machines.forEach(it -> it.kill().release = Levels.Release.THIS);
+    world.machines.forEach(Machine::kill);
     world.machines.forEach(it -> files.start(it, first, ConfigRecord.known(first)));
     world.settle().runFor(ofSeconds(15));
     assertFalse(files.logged(home).exist());
   }
 
-  private void finishTheUpgrade() {
-    var running = world.machines.stream().filter(Machine::isUp).map(it -> it.process).toList();
-    world.runUntil(
-        "the level rises",
-        () -> {
-          running.forEach(it -> it.replica.finishUpgrade(it.nowNanos()));
-          return running.stream().allMatch(it -> it.replica.levels().allows(FeatureLevel.NEWEST));
-        });
+  private void letLogsTakeSettings() {
+    files.dropProposals(false);
     world.runFor(ofSeconds(10));
   }
 

@@ -29,7 +29,7 @@ class PendingRemovalTest {
   private ConfigFiles files;
   private Config homeAlone;
   private List<Topic> topics;
-  private boolean isBelowTheLevel;
+  private boolean hasNoLoggedSettings;
 
   @Test
   void eventsAreHeldForTheRegionUntilTheOrder() {
@@ -49,7 +49,7 @@ class PendingRemovalTest {
 
   @Test
   void soAreTheyWhileNoLogHasTheSettings() {
-    isBelowTheLevel = true;
+    hasNoLoggedSettings = true;
     assertHeldUntilTheOrder();
   }
 
@@ -63,7 +63,7 @@ class PendingRemovalTest {
   private void publishDuringACut(Duration maxHold) {
     world = new World(Settings.of(3, 1).withLanes(8).withRetention(RETENTION, maxHold), 1);
     files = new ConfigFiles(world);
-    if (isBelowTheLevel) files.stayBelowTheLevel();
+    files.dropProposals(hasNoLoggedSettings);
     var home = world.in(0);
     var replaced = home.getLast();
     var lanes = world.topology.lanes(replaced.region);

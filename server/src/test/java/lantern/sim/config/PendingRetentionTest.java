@@ -92,7 +92,7 @@ class PendingRetentionTest {
   @Test
   void norDoesItBeforeItsLogHasSettings() {
     plan(1);
-    files.stayBelowTheLevel();
+    files.dropProposals(true);
     files.start(first, files.listing(world.machines, ofMinutes(10)));
     storeWithKeys();
     loseTheRecord();
@@ -167,7 +167,7 @@ class PendingRetentionTest {
       BiFunction<Machine, Machine.Snapshot, Machine> bring) {
     startWithTheTypoPending(3);
     var stray = world.machines.getLast();
-    var drilled = new ConfigRecord(typo, ConfigRecord.Basis.KNOWN, Integer.MAX_VALUE, 0);
+    var drilled = new ConfigRecord(typo, ConfigRecord.Basis.KNOWN, Integer.MAX_VALUE);
     files.start(bring.apply(stray, stray.snapshot()), typo, drilled);
     assertEquals(List.of(), expiredAfterAWhile());
     assertEquals(files.record(first), files.record(stray));

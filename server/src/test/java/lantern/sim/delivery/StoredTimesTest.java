@@ -7,8 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import lantern.base.admission.Outcome;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
@@ -29,17 +27,6 @@ class StoredTimesTest {
 
       assertEquals(1, shown.size(), shown.toString());
       assertEquals(3, shown.getFirst().stream().filter(millis -> millis > 0).distinct().count());
-    }
-  }
-
-  @Test
-  void noTimeIsWrittenWhileAnyReplicaRunsTheOldRelease() {
-    try (var world = new World(Settings.of(3, 1).withLanes(1), 1)) {
-      world.machines.getLast().release =
-          new Levels.Release(FeatureLevel.BASE, Duration.ofSeconds(1));
-      var topic = publishThree(world);
-
-      assertEquals(List.of(0L, 0L, 0L), timesAt(world.machines.getFirst(), topic));
     }
   }
 

@@ -76,7 +76,7 @@ class CopiedRevocationsTest {
   }
 
   @Test
-  void soDoesARebuiltOneThatCannotLearnTheFeatureLevel() {
+  void soDoesARebuiltOne() {
     revoker.insist(first, OF_ANA, world.topology.regions());
     var heal = world.isolate(List.of(apart));
     world.judge.excuseLoss(apart.region);

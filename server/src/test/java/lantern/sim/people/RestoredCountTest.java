@@ -6,8 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.List;
 import java.util.function.Consumer;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.revoked.Revocation;
 import lantern.base.topic.Topic;
 import lantern.sim.Revoker;
@@ -28,13 +26,6 @@ class RestoredCountTest {
   @Test
   void anEqualCountFromAnotherHistoryProvesNothing() {
     play(1);
-  }
-
-  @Test
-  void aLowerCountProvesNothingBeforeTheUpgradeEither() {
-    for (var machine : world.machines)
-      machine.release = new Levels.Release(FeatureLevel.RELEASE_0_6, machine.release.trial());
-    play(2);
   }
 
   /**

@@ -15,8 +15,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.KnownBug;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.identity.TokenId;
 import lantern.base.revoked.Revocation;
 import lantern.base.topic.Topic;
@@ -35,17 +33,12 @@ class RevokingTest {
   private static final TokenId ANA = token("ana", null, 100);
   private static final TokenId STOLEN = token("bo", "9f", 300);
 
-  @AutoClose private World world;
-  private Revoker revoker;
+  @AutoClose private final World world;
+  private final Revoker revoker;
 
   RevokingTest() {
-    begin(FeatureLevel.NEWEST);
-  }
-
-  private void begin(FeatureLevel level) {
     world = new World(Settings.of(3, 4).inColumns().withRetention(ofSeconds(2), ofMinutes(30)), 1);
     revoker = new Revoker(world);
-    world.machines.forEach(it -> it.release = new Levels.Release(level, it.release.trial()));
     world.topology.regions().forEach(world::addGateway);
     world.settle().author.start(MILLISECONDS.toNanos(100));
   }
@@ -116,13 +109,6 @@ class RevokingTest {
   void aRebuiltHomeThatIsAloneServesNewerTokensWithoutWaiting() {
     var undated = loseHistoryAlone(Machine::wipe);
     assertEquals(0, undated.uses, "another home may have its revocation");
-  }
-
-  @Test
-  void beforeHomesCopyARestoredOneServesUndatedTokensTooInALastingCut() {
-    world.close();
-    begin(FeatureLevel.RELEASE_0_6);
-    assertTrue(loseHistoryAlone(it -> it.restore(it.snapshot())).uses > 0);
   }
 
   private TokenHolder loseHistoryAlone(UnaryOperator<Machine> loss) {
@@ -407,9 +393,8 @@ class RevokingTest {
 
   @Test
   void anOpenSubscriptionGetsNoEventsWhileOnlySomeLanesArriveAndTheLagIsUnknown() {
-    // At this level no process can fetch the notice that it lacks.
-    world.close();
-    begin(FeatureLevel.RELEASE_0_6);
+    // No process can fetch such a notice, and no home copies it.
+    revoker.refusesPages = revoker.predatesRegisters = true;
     assertTrue(loseTheLagWhileANoticeIsMissing().interruptions > 0);
   }
 
@@ -554,8 +539,7 @@ class RevokingTest {
 
   @Test
   void soDoesOneThatCannotFetchThem() {
-    world.close();
-    begin(FeatureLevel.RELEASE_0_6);
+    revoker.refusesPages = true;
     requireEndsAfterMissedNotices();
   }
 
@@ -581,18 +565,6 @@ class RevokingTest {
     everywhere(token("ana", null, 200));
     revoker.requireSettled();
     assertEquals(0, revoker.meters.lookups.sum());
-  }
-
-  @Test
-  void nothingIsStoredWhileAnyReplicaRunsTheOldRelease() {
-    try (var mixed = new World(Settings.of(3, 1).withLanes(1), 1)) {
-      mixed.in(0).getLast().release = new Levels.Release(FeatureLevel.BASE, ofSeconds(1));
-      var via = mixed.settle().in(1).getFirst();
-      var stored =
-          new Revoker(mixed).revoke(via, Revocation.ofToken("9f"), mixed.topology.regions());
-      mixed.runFor(ofSeconds(5));
-      assertEquals(Set.of(), stored);
-    }
   }
 
   @Test

@@ -10,8 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.presence.Attendee;
@@ -31,14 +29,7 @@ class RostersTest {
   private Topic room;
 
   RostersTest() {
-    beginAt(FeatureLevel.NEWEST);
-  }
-
-  private void beginAt(FeatureLevel level) {
-    if (world != null) world.close();
     world = new World(Settings.of(3, 2).inColumns().withRetention(ofSeconds(2), ofMinutes(30)), 1);
-    if (level.isBelow(FeatureLevel.NEWEST))
-      world.machines.forEach(it -> it.release = new Levels.Release(level, ofSeconds(1)));
     gathering = new Gathering(world);
     room = world.topics.getFirst();
     world.topology.regions().forEach(world::addGateway);
@@ -128,15 +119,6 @@ class RostersTest {
     gathering.requireRightWithin(Duration.ZERO);
   }
 
-  /** Rosters are then neither renewed nor handed over. */
-  @Test
-  void bothHoldBeforeAnUpgradeHasFinished() {
-    beginAt(FeatureLevel.RELEASE_0_6);
-    requireRosterOnLateReturn();
-    beginAt(FeatureLevel.RELEASE_0_6);
-    requireWholeRostersThroughElections();
-  }
-
   @Test
   void aNewcomerIsNotShownThoseWhoWentWithTheLastLeader() {
     try (var lasting = World.running(Settings.of(3), 1)) {
@@ -201,16 +183,6 @@ class RostersTest {
       small.runFor(AFTER_A_CHANGE);
       assertEquals(1, modest.count);
       assertNull(modest.refusal);
-    }
-  }
-
-  @Test
-  void nobodyJoinsWhileAnyReplicaRunsTheOldRelease() {
-    try (var mixed = new World(Settings.of(3), 1)) {
-      mixed.machines.getLast().release = new Levels.Release(FeatureLevel.BASE, ofSeconds(1));
-      var guest = new Gathering(mixed.settle()).join(room, mixed.machines.subList(0, 1));
-      mixed.runFor(ofSeconds(1));
-      assertEquals(ErrorCode.NOT_READY, guest.refusal.code());
     }
   }
 

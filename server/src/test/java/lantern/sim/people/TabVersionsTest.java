@@ -9,14 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import lantern.KnownBug;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
-import lantern.base.presence.StoredRoster;
-import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
-import lantern.base.topic.Topics;
 import lantern.edge.presence.Attendee;
 import lantern.sim.Gathering;
 import lantern.sim.Guest;
@@ -86,25 +80,6 @@ class TabVersionsTest {
     var newcomer = gathering.join(room, world.gateways);
     world.runUntil("its first roster", () -> newcomer.count > 0);
     assertEquals(62, newcomer.count);
-  }
-
-  @Test
-  void noHandoverIsStoredBelowItsFeatureLevel() {
-    world = new World(Settings.of(3).withLanes(1), 1);
-    world.machines.forEach(
-        it -> it.release = new Levels.Release(FeatureLevel.RELEASE_0_6, ofSeconds(1)));
-    room = world.topics.getFirst();
-    gathering = new Gathering(world.settle());
-    join(leader());
-
-    var topics = leader().running().topics();
-    var roster = Attendee.rosterOf(room);
-    var start = new Cursor(topics.head(roster).orElseThrow().epoch(), 0);
-    var page = new CompletableFuture<Topics.Page>();
-    topics.read(new Topics.Read(roster, start, 10, 10_000, false), page::complete);
-    world.runUntil("the read", page::isDone);
-    var stored = ((Topics.Page.Events) page.join()).events().getLast();
-    assertNull(StoredRoster.parse(stored.data()).handover());
   }
 
   @Test

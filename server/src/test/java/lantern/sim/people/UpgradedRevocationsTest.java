@@ -10,8 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import lantern.KnownBug;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.cluster.Residency;
 import lantern.base.identity.TokenId;
 import lantern.base.revoked.Revocation;
@@ -35,8 +33,7 @@ class UpgradedRevocationsTest {
   private final Machine rebuilt = world.machines.getLast();
 
   UpgradedRevocationsTest() {
-    for (var machine : world.machines)
-      machine.release = new Levels.Release(FeatureLevel.RELEASE_0_6, ofSeconds(1));
+    revoker.predatesRegisters = true;
     world.orders.keepGiving();
     world.settle().runFor(ofSeconds(30));
     revoker.insist(older, OF_ANA, world.topology.regions());
@@ -44,10 +41,9 @@ class UpgradedRevocationsTest {
   }
 
   @Test
-  void theyHoldDuringAndAfterTheUpgradeAndInAHomeThatIsThenRebuilt() {
+  void theyHoldAfterTheUpgradeAndInAHomeThatIsThenRebuilt() {
     var anas = hold(DATED, UNDATED);
     var good = hold(token("bo", null, 20), token("cy", null, 0));
-    revoker.requireSettled();
     upgrade();
     revoker.requireSettled();
     rebuild();
@@ -131,7 +127,7 @@ class UpgradedRevocationsTest {
   }
 
   @Test
-  void aHomeThatIsRestoredFromBeforeTheUpgradeWaitsToHearTheLevel() {
+  void aHomeThatIsRestoredFromBeforeTheUpgradeWaitsToCopy() {
     var backup = rebuilt.snapshot();
     upgrade();
     revoker.insist(older, Revocation.ofToken("9f"), world.topology.regions());
@@ -149,11 +145,11 @@ class UpgradedRevocationsTest {
       var first = other.machines.getFirst();
       var apart = other.machines.getLast();
       other.restrict(new Residency(Map.of(), Set.of(apart.region))).orders.keepGiving();
-      other.machines.forEach(it -> it.release = older.release);
+      all.predatesRegisters = true;
       other.settle().runFor(ofSeconds(30));
       all.insist(first, OF_ANA, List.of(first.region));
-      for (var machine : other.machines)
-        machine.kill().release = new Levels.Release(FeatureLevel.NEWEST, ofSeconds(1));
+      other.machines.forEach(Machine::kill);
+      all.predatesRegisters = false;
       other.settle().runFor(ofSeconds(30)).judge.excuseLoss(apart.region);
       var holder = all.hold(DATED, List.of(apart.wipe().start()));
       other.runUntil("it is judged", () -> holder.isOut() || holder.uses > 0);
@@ -166,15 +162,15 @@ class UpgradedRevocationsTest {
   void homesThatRebootedInTurnBeforeTheUpgradeAndAreRestoredInTurnVoidNothing() {
     try (var other = new World(Settings.of(1, 1), 1)) {
       var all = new Revoker(other);
-      other.machines.forEach(it -> it.release = older.release);
+      all.predatesRegisters = true;
       other.orders.keepGiving();
       other.settle().runFor(ofSeconds(30));
       for (var machine : other.machines) {
         machine.cutPower();
         other.settle().runFor(ofSeconds(10));
       }
-      for (var machine : other.machines)
-        machine.kill().release = new Levels.Release(FeatureLevel.NEWEST, ofSeconds(1));
+      other.machines.forEach(Machine::kill);
+      all.predatesRegisters = false;
       for (var machine : other.machines) {
         other.settle().runFor(ofSeconds(30)).judge.excuseLoss(machine.region);
         machine.restore(machine.kill().snapshot()).start();
@@ -185,14 +181,9 @@ class UpgradedRevocationsTest {
   }
 
   private void upgrade() {
-    for (var machine : world.machines) {
-      machine.kill().release = new Levels.Release(FeatureLevel.NEWEST, ofSeconds(20));
-      world.settle();
-      revoker.requireSettled();
-    }
-    world.runUntil(
-        "the level rises", () -> older.process.replica.levels().allows(FeatureLevel.NEWEST));
-    world.runFor(ofSeconds(15));
+    world.machines.forEach(Machine::kill);
+    revoker.predatesRegisters = false;
+    world.settle().runFor(ofSeconds(15));
   }
 
   private void rebuild() {

@@ -13,8 +13,6 @@ import lantern.base.admission.Outcome;
 import lantern.base.admission.Outcome.Owned;
 import lantern.base.admission.Outcome.Stored;
 import lantern.base.admission.Outcome.WrongSeq;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Writer;
 import lantern.sim.Machine;
@@ -34,18 +32,6 @@ class OwnersTest {
 
   private final List<Machine> home = world.in(0);
   private final Topic topic = Topic.parse(home.getFirst().region + "/board").orElseThrow();
-
-  OwnersTest() {
-    awaitLevel(world);
-  }
-
-  private static void awaitLevel(World world) {
-    world.runUntil(
-        "writers may be named",
-        () ->
-            world.machines.stream()
-                .allMatch(it -> it.process.replica.levels().allows(FeatureLevel.RELEASE_0_6)));
-  }
 
   private Draft event(Writer writer) {
     return world.author.draft(topic).by(writer);
@@ -111,35 +97,6 @@ class OwnersTest {
   }
 
   @Test
-  void noWriterIsTakenWhileAnyReplicaRunsTheOldRelease() {
-    try (var mixed = new World(Settings.of(3, 1).withLanes(1), 1)) {
-      var old = mixed.in(0).getLast();
-      old.release = new Levels.Release(FeatureLevel.BASE, ofSeconds(1));
-      var via = mixed.settle().runFor(ofSeconds(5)).in(1).getFirst();
-      var named = mixed.author.draft(topic).by(OUTBOX);
-      assertEquals(List.of(Outcome.Refused.NOT_UPGRADED), mixed.publish(via, List.of(named)));
-      assertInstanceOf(Stored.class, mixed.publish(via, topic));
-    }
-  }
-
-  @Test
-  void anEventThatIsRefusedUntilThenFailsOnlyItsOwnTopic() {
-    try (var mixed = new World(Settings.of(3).withLanes(1), 1)) {
-      mixed.in(0).getLast().release = new Levels.Release(FeatureLevel.BASE, ofSeconds(1));
-      var via = mixed.settle().runFor(ofSeconds(5)).in(0).getFirst();
-      var own = mixed.topics.getFirst();
-      var other = mixed.author.draft(mixed.topics.getLast());
-      var kept = mixed.author.draft(own).keptFor(60);
-
-      var outcomes = mixed.publish(via, List.of(mixed.author.draft(own), other, kept));
-
-      assertEquals(Outcome.Refused.NOT_UPGRADED, outcomes.getFirst());
-      assertInstanceOf(Stored.class, outcomes.get(1));
-      assertEquals(Outcome.Refused.NOT_UPGRADED, outcomes.getLast());
-    }
-  }
-
-  @Test
   void anOwnerOutlivesItsEventsEveryDiskAndAPowerCut() {
     store(event(OUTBOX));
     var lane = topic.lane(world.topology);
@@ -151,7 +108,7 @@ class OwnersTest {
       world.settle().runFor(ofSeconds(3));
     }
     home.forEach(Machine::cutPower);
-    awaitLevel(world.settle());
+    world.settle();
 
     assertEquals(new Owned(1), publish(event(Writer.NONE)));
     assertEquals(2, store(event(OUTBOX)));

@@ -55,7 +55,7 @@ class OrderedListsTest {
 
   @Test
   void norDoesItBeforeAnyLogHasSettings() {
-    files.stayBelowTheLevel();
+    files.dropProposals(true);
     addARegionByAStaleFile();
     assertNoCopy();
   }
@@ -93,7 +93,7 @@ class OrderedListsTest {
 
   @Test
   void norDoTheyBeforeAnyLogHasSettings() {
-    files.stayBelowTheLevel();
+    files.dropProposals(true);
     start(world.machines, narrow);
     allBut(bothEnds).forEach(files::silence);
     bothEnds.forEach(
@@ -286,7 +286,7 @@ class OrderedListsTest {
     var stray = home.getLast().kill();
     world.cut(List.of(stray), home.subList(0, 2));
     files.start(
-        stray, narrow, new ConfigRecord(narrow, ConfigRecord.Basis.KNOWN, Integer.MAX_VALUE, 1));
+        stray, narrow, new ConfigRecord(narrow, ConfigRecord.Basis.KNOWN, Integer.MAX_VALUE));
     world.runFor(ofSeconds(15));
 
     assertEquals(wide.residency(), files.inForce(abroad).config().residency());

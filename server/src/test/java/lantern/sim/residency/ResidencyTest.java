@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lantern.base.admission.Outcome;
-import lantern.base.cluster.FeatureLevel;
-import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 import lantern.base.revoked.Revocation;
@@ -237,37 +235,6 @@ class ResidencyTest {
       revoker.insist(via, Revocation.ofUser(via.id.name(), 200), world.topology.regions());
       world.runUntil("it is out", () -> holders.stream().allMatch(TokenHolder::isOut));
     }
-  }
-
-  @Test
-  void aHomeWithAListTakesNoPublishUntilAnUpgradeHasFinished() {
-    plan(SMALL);
-    narrowExceptIn(UNLISTED);
-    in(UNLISTED).release = new Levels.Release(FeatureLevel.BASE, ofSeconds(1));
-    awaitWell();
-    world.runFor(ofSeconds(3));
-    assertEquals(Outcome.Refused.NOT_UPGRADED, world.publish(in(HOME), topic));
-    assertInstanceOf(Outcome.Stored.class, world.publish(in(HOME), world.topics.getLast()));
-
-    in(UNLISTED).kill().release = Levels.Release.THIS;
-    in(UNLISTED).ownFile = null;
-    awaitWell();
-    world.runUntil(
-        "it is stored",
-        () -> {
-          world.machines.forEach(it -> it.process.replica.finishUpgrade(it.nowNanos()));
-          return world.publish(in(HOME), topic) instanceof Outcome.Stored;
-        });
-  }
-
-  @Test
-  void itTakesThemBesideAReleaseThatKnowsListsThoughThatOnesUpgradeIsUnfinished() {
-    plan(SMALL).restrict(NARROW);
-    in(UNLISTED).release = new Levels.Release(FeatureLevel.RELEASE_0_6, ofSeconds(1));
-    awaitWell();
-    world.runFor(ofSeconds(3));
-    assertEquals(FeatureLevel.BASE, in(HOME).process.replica.levels().inForce());
-    assertInstanceOf(Outcome.Stored.class, world.publish(in(HOME), topic));
   }
 
   /** Under publishes and presence notes, from before the cut until after it. */

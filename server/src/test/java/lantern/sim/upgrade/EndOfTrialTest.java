@@ -30,14 +30,14 @@ class EndOfTrialTest {
   }
 
   private void assertTakenBack(Duration left) {
-    world.machines.forEach(it -> restart(it, FeatureLevel.BASE));
+    world.machines.forEach(it -> restart(it, FeatureLevel.OLDEST));
     world.settle().machines.forEach(it -> restart(it, FeatureLevel.NEWEST));
     restart(world.runFor(TRIAL.dividedBy(2)).machines.getFirst(), FeatureLevel.NEWEST);
     var killed = world.runFor(TRIAL.minus(left)).machines.getLast().kill();
     var levels = world.runFor(TRIAL).machines.getFirst().process.replica.levels();
     assertFalse(levels.allows(FeatureLevel.NEWEST));
 
-    restart(killed, FeatureLevel.BASE);
+    restart(killed, FeatureLevel.OLDEST);
     assertTrue(world.runFor(ofSeconds(20)).isWell(killed), "its neighbours let it back in");
   }
 

@@ -2,9 +2,8 @@ package lantern.sim.upgrade;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static lantern.base.cluster.FeatureLevel.BASE;
 import static lantern.base.cluster.FeatureLevel.NEWEST;
-import static lantern.base.cluster.FeatureLevel.RELEASE_0_6;
+import static lantern.base.cluster.FeatureLevel.OLDEST;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -29,7 +28,7 @@ class FeatureLevelTest {
   private static final Settings TWO_REGIONS = Settings.of(3, 1).withLanes(1);
   private static final Duration TRIAL = ofSeconds(12);
   private static final Duration PAST_THE_TRIAL = TRIAL.plusSeconds(6);
-  private static final Levels.Release OLD = new Levels.Release(BASE, TRIAL);
+  private static final Levels.Release OLD = new Levels.Release(OLDEST, TRIAL);
   private static final Levels.Release NEW = new Levels.Release(NEWEST, TRIAL);
 
   @Test
@@ -73,21 +72,19 @@ class FeatureLevelTest {
 
   @Test
   void theLastReleasesLevelStaysInForceThroughARollingRestartAndItsWayBack() {
-    var last = new Levels.Release(RELEASE_0_6, TRIAL);
     try (var world = new World(Settings.of(3, 1), 1)) {
-      world.machines.forEach(machine -> machine.release = last);
+      world.machines.forEach(machine -> machine.release = OLD);
       world.settle().runFor(TRIAL);
-      for (var release : List.of(NEW, last, NEW)) {
+      for (var release : List.of(NEW, OLD, NEW)) {
         for (var machine : world.machines) {
           restart(machine, release);
-          world.settle().machines.forEach(it -> assertEquals(RELEASE_0_6, levelsOf(it).inForce()));
+          world.settle().machines.forEach(it -> assertEquals(OLDEST, levelsOf(it).inForce()));
         }
       }
       awaitRise(world);
     }
   }
 
-  /** Publishes move to connections of their own then, which both ends may open at once. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void noPublishIsLeftInDoubtAsItRises(long seed) {
@@ -401,7 +398,7 @@ class FeatureLevelTest {
   private static void assertHeldBack(World world) {
     insist(world, PAST_THE_TRIAL);
     for (var machine : world.machines) {
-      if (machine.isUp()) assertEquals(BASE, levelsOf(machine).floor(), machine.toString());
+      if (machine.isUp()) assertEquals(OLDEST, levelsOf(machine).floor(), machine.toString());
     }
   }
 

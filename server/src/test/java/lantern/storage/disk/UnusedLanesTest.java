@@ -1,10 +1,8 @@
 package lantern.storage.disk;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** A folder is given a count of lanes for a home, and never stores an entry of that home. */
 class UnusedLanesTest {
   private static final Region OWN = new Region("lisbon");
-  private static final Region ADDED = new Region("oregon");
   private static final ReplicaId SELF = new ReplicaId("lisbon-1");
 
   @TempDir private Path folder;
@@ -28,19 +25,6 @@ class UnusedLanesTest {
   void aFolderWithNoEntryTakesTheMendedCount() throws IOException {
     open(listing(LaneCounts.each(2), OWN)).close();
     assertDoesNotThrow(() -> open(listing(LaneCounts.UNSTATED, OWN)).close());
-  }
-
-  /** Release 0.5.0 refuses an identity that gives any home a count of its own. */
-  @Test
-  void aHomeThatCameAndWentLeavesTheFolderFitForTheOlderRelease() throws IOException {
-    var alone = listing(LaneCounts.UNSTATED, OWN);
-    var identity = folder.resolve("lanes").resolve(Identity.FILES.getFirst());
-    try (var disk = open(alone)) {
-      byte[] before = Files.readAllBytes(identity);
-      disk.add(SELF, listing(LaneCounts.UNSTATED.with(ADDED, 2), OWN, ADDED));
-      disk.add(SELF, alone);
-      assertArrayEquals(before, Files.readAllBytes(identity));
-    }
   }
 
   private Disk open(Topology topology) throws IOException {

@@ -39,7 +39,7 @@ class UpgradeClusterTest {
       assertHasEveryEvent(upgraded);
       String status = inspector.run(LISBON, "status").output();
       assertTrue(
-          status.matches("(?s).*level 1 of \\d\\. It rises by itself in \\d+ min.*"), status);
+          status.matches("(?s).*level 3 of \\d\\. It rises by itself in \\d+ min.*"), status);
 
       cluster.replica("sydney-1").kill();
       var refused = inspector.run(LISBON, "upgrade", "finish");

@@ -136,9 +136,7 @@ public final class PublishReplies {
           failed(
               about(topic, json),
               ErrorCode.NOT_READY,
-              "not stored: a writer can be named, a value kept, or a residency list upheld, once every listed replica and every gateway runs"
-                  + " Lantern 0.6.0 or later. See `lantern status`, and after an upgrade run"
-                  + " `lantern upgrade finish`");
+              "not stored: a replica of 0.7.0 is below feature level 3; see `lantern status`");
       case Outcome.Refused.OVERLOADED -> shed(json, topic, Refusals.CAPACITY, PAST_CAPACITY);
       case Outcome.Refused.NO_DISK_SPACE -> shed(json, topic, "disk", "disks are full");
       case Outcome.Refused.TOO_MANY_TOPICS ->
