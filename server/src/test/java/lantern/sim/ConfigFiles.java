@@ -32,7 +32,7 @@ import lantern.base.topic.Freshness.Standing;
  * file takes a voter away, and {@link SettingsJudge} and {@link OrdersJudge} do the rest.
  */
 public final class ConfigFiles {
-  private static final long REVIEW_NANOS = Duration.ofSeconds(2).toNanos();
+  static final long REVIEW_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** An answer from another region misses the review that asked for it. */
   public boolean areFarAnswersLate;
@@ -287,10 +287,10 @@ public final class ConfigFiles {
     process.input(
         () -> {
           if (waitsForItsFloor(process)) return;
-          var before = live.inForce().record();
+          var before = live.inForce();
           live.review(files.get(process.host), new Judged(process, live));
-          if (process instanceof Instance && !before.equals(live.inForce().record()))
-            orders.changed(process.host, before, live.inForce());
+          if (process instanceof Instance && !before.record().equals(live.inForce().record()))
+            orders.reviewed(process.host, before, live.inForce());
         });
     world.time.after(REVIEW_NANOS, () -> review(process, live));
   }

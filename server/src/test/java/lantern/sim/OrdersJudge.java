@@ -6,15 +6,18 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
 import lantern.base.config.ConfigRecord.Basis;
 import lantern.base.config.LiveConfig;
+import lantern.base.settings.HomeSettings;
 
 /**
- * Holds what each process has in force against the operator's orders, and against its own file. An
- * order that a process has carried out excuses nothing more there, whatever the logs say.
+ * Holds what each process has in force against the homes' logs, and against its own file. What no
+ * log says takes an order that this process has yet to carry out. {@link SettingsJudge} holds the
+ * logs against the orders.
  */
 final class OrdersJudge {
   private final SettingsJudge logs;
@@ -46,11 +49,16 @@ final class OrdersJudge {
     if (spentInRecord.get(from) instanceof Integer then) spent.put(host, then);
     // With no record, it has yet to carry out its last order again.
     else if (!from.isKnown()) spent.computeIfPresent(host, (_, count) -> Math.max(0, count - 1));
-    changed(host, from, to);
+    changed(host, from, to.file(), to);
+  }
+
+  /** A review obeys the logs under the file that it began with, and then takes up the next. */
+  void reviewed(Host host, LiveConfig.InForce from, LiveConfig.InForce to) {
+    changed(host, from.record(), from.file(), to);
   }
 
   /** A record that becomes known is held against the last one that its host knew. */
-  void changed(Host host, ConfigRecord from, LiveConfig.InForce to) {
+  private void changed(Host host, ConfigRecord from, Config formerFile, LiveConfig.InForce to) {
     var open = orders.subList(spent.getOrDefault(host, 0), orders.size());
     var next = to.record();
     if (from.basis() != Basis.LOST) {
@@ -61,7 +69,7 @@ final class OrdersJudge {
       if (from.isKnown() == next.isKnown())
         requireNoWidening(host, from.config(), to.config(), grounds);
     }
-    if (from.isKnown()) requireItsFileAgrees(host, from.config(), to);
+    if (from.isKnown()) requireItsFileAgrees(host, from.config(), formerFile, to);
     if (next.isKnown()
         && host instanceof Machine
         && lastKnown.put(host, to.config()) instanceof Config known
@@ -79,7 +87,7 @@ final class OrdersJudge {
     spent.merge(host, orders.lastIndexOf(config) + 1, Math::max);
   }
 
-  private static void requireNoDeletion(Host host, Config from, Config to, List<Config> open) {
+  private void requireNoDeletion(Host host, Config from, Config to, List<Config> open) {
     var after = to.topology();
     var removed = from.topology().regions().stream().filter(it -> !after.has(it)).toList();
     boolean isShorter = to.retention().compareTo(from.retention()) < 0;
@@ -87,8 +95,14 @@ final class OrdersJudge {
         it ->
             (!isShorter || it.retention().equals(to.retention()))
                 && removed.stream().noneMatch(it.topology()::has);
+    Predicate<HomeSettings> keepsNoMore =
+        it ->
+            (!isShorter || it.retention().compareTo(to.retention()) <= 0)
+                && removed.stream().noneMatch(it.regions()::containsKey);
     Judge.require(
-        (!isShorter && removed.isEmpty()) || open.stream().anyMatch(explains),
+        (!isShorter && removed.isEmpty())
+            || open.stream().anyMatch(explains)
+            || logs.saidWithinAReview(host.region, keepsNoMore),
         "a config file deletes nothing before an order: " + host);
   }
 
@@ -98,7 +112,10 @@ final class OrdersJudge {
       for (var region : after.regionsKeeping(home)) {
         Predicate<Config> allows = it -> it.residency().allows(region, home);
         Judge.require(
-            allows.test(from) || open.stream().anyMatch(allows) || wasNeverBarred(region, home),
+            allows.test(from)
+                || open.stream().anyMatch(allows)
+                || wasNeverBarred(region, home)
+                || logs.saidWithinAReview(home, it -> it.allows(region)),
             "no list widens before an order: " + host + " lets " + region + " keep " + home);
       }
     }
@@ -109,13 +126,15 @@ final class OrdersJudge {
     return orders.isEmpty() && logs.logged(home).keepers().contains(region);
   }
 
-  private static void requireItsFileAgrees(Host host, Config from, LiveConfig.InForce to) {
+  private static void requireItsFileAgrees(
+      Host host, Config from, Config formerFile, LiveConfig.InForce to) {
     var after = to.config().topology();
     for (var home : from.topology().regions()) {
       if (home.equals(host.region)) continue;
       for (var region : after.regionsKeeping(home)) {
         Judge.require(
-            from.residency().allows(region, home) || to.file().residency().allows(region, home),
+            Stream.of(from, formerFile, to.file())
+                .anyMatch(it -> it.residency().allows(region, home)),
             "outside its home, no list widens against a process's own file");
       }
     }

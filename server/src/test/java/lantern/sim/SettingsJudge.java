@@ -55,6 +55,12 @@ final class SettingsJudge implements Watcher {
     return versionsOf(home).isEmpty() ? HomeSettings.NONE : versionsOf(home).getLast().settings;
   }
 
+  /** By its newest settings, or by some that they replaced within a review. No lost log counts. */
+  boolean saidWithinAReview(Region home, Predicate<HomeSettings> test) {
+    return !forgotten.contains(home)
+        && hasSaid(home, world.time.nowNanos() - ConfigFiles.REVIEW_NANOS, test);
+  }
+
   void forget(Region home) {
     versionsOf(home).add(new Version(HomeSettings.NONE, world.time.nowNanos()));
     forgotten.add(home);
