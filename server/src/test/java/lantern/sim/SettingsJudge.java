@@ -210,7 +210,8 @@ final class SettingsJudge implements Watcher {
       for (var region : after.regionsKeeping(home)) {
         Judge.require(
             from.residency().allows(region, home)
-                || hasSaid(home, sinceNanos, it -> it.allows(region)),
+                || hasSaid(home, sinceNanos, it -> it.allows(region))
+                || isOrderedBeforeItsFirstSettings(region, home),
             "no list is wider than its home's log says: "
                 + machine
                 + " lets "
@@ -219,6 +220,12 @@ final class SettingsJudge implements Watcher {
                 + home);
       }
     }
+  }
+
+  /** A home that is being added has no log to hold a record against. */
+  private boolean isOrderedBeforeItsFirstSettings(Region region, Region home) {
+    return versionsOf(home).isEmpty()
+        && orders.stream().anyMatch(it -> it.topology().keeps(region, home));
   }
 
   private boolean hasSaid(Region home, long sinceNanos, Predicate<HomeSettings> test) {
