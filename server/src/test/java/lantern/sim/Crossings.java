@@ -24,6 +24,9 @@ import lantern.replication.relay.Inspection.Slice;
  * told apart until an entry fails its check, so they are dropped together. That is excused only
  * while a replica has yet to store any of the new epoch, or to get past a piece of a lost history
  * that really lay among the others.
+ *
+ * <p>A removed region may run on. What it sends to a replica that has removed it is no copy, since
+ * that replica no longer listens to it.
  */
 final class Crossings {
   private static final long REORDER_NANOS = MILLISECONDS.toNanos(15);
@@ -118,6 +121,7 @@ final class Crossings {
         laneKey -> silences.heardSource(from, to, laneKey),
         id -> silences.heardOfLoss(world.machine(id), from, to, sentAtNanos),
         slice -> {
+          if (!process.topology.has(from.region)) return;
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);
           if (process.hasEnded() || !keeps(process, copy)) return;
