@@ -3,7 +3,7 @@
 import { deepEqual, equal, match, notDeepEqual } from 'node:assert/strict';
 import { execFile } from 'node:child_process';
 import { randomBytes } from 'node:crypto';
-import { readFileSync, writeFileSync } from 'node:fs';
+import { appendFileSync, readFileSync, writeFileSync } from 'node:fs';
 import { readdir, readFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
@@ -202,6 +202,14 @@ test('an unlisted region gets nothing, even when it is the only way round a cut'
   deepEqual(await filesWith(secret, 'sydney-1'), []);
 });
 
+async function awaitThreeEvents(t: TestContext, at: string): Promise<void> {
+  await until('it serves the home', async () => {
+    return (await call(`${at}/v1/history?topic=${TOPIC}`)).head === 3;
+  });
+  const viewer = view(t, at);
+  await until('it has every event', () => dataOf(viewer).length === 3);
+}
+
 test('a wider list needs an order and no restart', async (t) => {
   list('lisbon, sydney');
   await until('every replica has the file', async () => {
@@ -211,13 +219,24 @@ test('a wider list needs an order and no restart', async (t) => {
   equal((await publish('sydney', { data: 'too soon' })).error, 'wrong_region');
   match(await lantern('config', 'apply'), /events go to sydney.*Applied on every replica/s);
   await store('sydney', 'back again');
-  for (const at of cluster.addresses('sydney')) {
-    await until('it serves the home', async () => {
-      return (await call(`${at}/v1/history?topic=${TOPIC}`)).head === 3;
-    });
-    const viewer = view(t, at);
-    await until('it has every event', () => dataOf(viewer).length === 3);
-  }
+  for (const at of cluster.addresses('sydney')) await awaitThreeEvents(t, at);
+});
+
+const readInSydney = () => call(`${cluster.addresses('sydney')[0]}/v1/history?topic=${TOPIC}`);
+
+test("a drill's record bars a region until the next order, and status says so", async (t) => {
+  // The last order counts for a few seconds more in any replica that runs on.
+  for (const region of REGIONS) await cluster.control('kill', `${region}-1`);
+  appendFileSync(inDev('data', 'lisbon-1', 'in-force.yaml'), `# bars eu ${Date.now()} [sydney]\n`);
+  for (const region of REGIONS) await cluster.restart(`${region}-1`);
+  await until('Sydney says why it keeps no copy', async () =>
+    /sydney-1.*`lantern config apply`.*recalls an order that bars sydney/.test(
+      await lantern('status'),
+    ),
+  );
+  equal((await readInSydney()).error, 'wrong_region');
+  match(await lantern('config', 'apply'), /Applied on every replica/);
+  for (const at of cluster.addresses('sydney')) await awaitThreeEvents(t, at);
 });
 
 test('a replica that cannot hear the order calls no topic unused, and has no publish stored', async () => {
@@ -243,8 +262,6 @@ test('a replica that cannot hear the order calls no topic unused, and has no pub
   });
   await store('lisbon', 'next', { topic, seq: 2 });
 });
-
-const readInSydney = () => call(`${cluster.addresses('sydney')[0]}/v1/history?topic=${TOPIC}`);
 
 test('it deletes its copy once it hears the others, with no second order', async () => {
   await cluster.control('heal');

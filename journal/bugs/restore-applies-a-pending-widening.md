@@ -1,20 +1,18 @@
-# A restored home fed a barred region if the config files admitted it
+**First fix, in 0.7.0.** There were two rules.
 
-**Found by** a model that was testing [the fix for restored lists](restored-home-reopens-a-list.md), on real processes.
+- Outside the home, a replica that has a recalled bar in force keeps it until a later order. That rule remains.
+- A drill's order can come only from a folder. So a recollection that had stayed in running processes since a log showed it was "first-hand", and bound whatever the file said, if the log was [older than the order](sleeper-bars-a-returned-home.md).
 
-**How it showed.** A home that was restored from before a narrowing sent new events to the barred region with no order, though running replicas recalled the bar. That took a widening that was pending in the files, or backups that brought their old files back. 0.6.0 refuses the second case. With narrow files nothing leaked.
+That left two leaks. If every replica that recalled the order had been down at once, nothing was first-hand. And a restored log that committed a longer time or a new region was no longer older than the order.
 
-**Cause.** `KnownSettings.lists` obeyed a recalled bar only if the replica's own file agreed. That condition kept a drill's order from deleting a real region's copy.
+**Fix.** [Any recalled bar binds a log that lacks its order](../../design/settings.md#a-log-that-is-restored-or-lost), until the next order. No replica can tell a restore from a drill, so it has to err one way. A leak cannot be taken back, and a copy can be made again.
 
-**Fix.** There are two rules.
+**Not chosen.** Having a doubtful bar stop the feed, and delete nothing. The region would serve a copy that it may have been ordered to delete.
 
-- Outside the home, a replica that has a recalled bar in force keeps it until a later order. That already held for a rebuilt log, and now holds for any.
-- A drill's order can come only from a folder. So a recollection that has stayed in running processes since a log showed it is [first-hand](../../design/settings.md#a-log-that-is-restored-or-lost), and binds whatever the file says, if the log is [older than the order](sleeper-bars-a-returned-home.md).
+**Cost.** One folder of a drill that narrowed a list, or one replica that missed the removal of a home of the same name, makes a region drop its copy until `lantern config apply`. The home holds events for it meanwhile, with no `max_hold`, as it does while a removal is pending. So the region's own status now says why, where only the home's did.
 
-**Not chosen.** Having every recalled bar stop the feed, and delete nothing. One drill's folder would then starve a real region.
+**A surprise.** The test on real processes first found nothing pending. The likely cause was the order of the test before it, which counts for 6 s and lifts a bar that arrives meanwhile. The test now restarts every replica first.
 
-**Tests.** Four in `LoggedSettingsTest`, from `itIsAlsoRecalledIfTheBackupsBringTheirOldFilesBack` on, and five mutants.
+**Tests.** In `LoggedSettingsTest`, `andIfEveryOtherReplicaHasRestartedToo` and `andIfTheRestoredLogHasSinceTakenALongerTime` show the leaks. `aDrillsOrderBarsThatRegionUntilTheNextOrder` shows the cost and its cure, as does `residency.test.ts`.
 
-**Cost.** A line of the record grows by 11 bytes. Suppose that most of a home is started on the folders of a drill that had narrowed its list. The regions that this bars now need an order to be admitted again, even once the real folders are back.
-
-**What is left.** If every replica that recalls the order has been down at once, nothing is first-hand. A barred region that is itself restored with an old file, beside a home with an old file, is then fed. That cannot be told from a drill's folder in a sound cluster. It is also fed if the restored log commits a longer time or a new region before that region has heard of the bar. The marked tests are `andIfEveryOtherReplicaHasRestartedToo` and `andIfTheRestoredLogHasSinceTakenALongerTime`.
+**What is left.** If no replica that recalls the bar is in reach, the restored cluster cannot know of it.

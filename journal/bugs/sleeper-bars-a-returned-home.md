@@ -8,8 +8,8 @@
 
 **A wrong guess.** The fixer had thought of this, and judged that every replica sees a removal before the name returns. The operator can go on though the command has exited with 1.
 
-**Fix.** A first-hand bar binds only a log whose version is older than the order. A new home's first settings are newer.
+**Fix, in 0.7.0.** A first-hand bar bound only a log whose version was older than the order. A new home's first settings are newer.
 
-**Test.** `LoggedSettingsTest.oneThatRecallsAFormerLogBarsNobodyFromTheNewOne`, and a mutant. It has the sleeper meet a new log, and plays no removal.
+**Taken back.** A restored log that had committed a change by itself was newer too, so that fix [let events leak](restore-applies-a-pending-widening.md). The sleeper's bar now holds until the next order, and `lantern status` says so. The home loses nothing.
 
-**Cost.** A restored log that has since committed a change by itself is no longer bound by the bar against the files. Versions are wall-clock times, so a new home whose clock is behind the former order is still taken for a restored one, until an order.
+**Test.** `LoggedSettingsTest.oneThatRecallsAFormerLogBarsThatRegionFromTheNewOneUntilAnOrder`. The test after it shows that a removal which every replica hears leaves no bar.

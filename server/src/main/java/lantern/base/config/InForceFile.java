@@ -44,7 +44,10 @@ public final class InForceFile {
   private static final String ASSUMED = "# assumed";
   private static final String UNPROVEN = "# unproven ";
   private static final String DISPUTED = "# disputed ";
+
+  /** Release 0.7.0 lets its file overrule a peer's bar that lacks this. */
   private static final String FIRST_HAND = " first-hand";
+
   private static final Pattern VERSION = Pattern.compile("(?m)^# version ([0-9]{1,18})$");
   private static final Pattern LOGGED =
       Pattern.compile("(?m)^# (current|hearsay) (\\S+) ([0-9a-f]+)$");
@@ -167,8 +170,7 @@ public final class InForceFile {
 
   private static String lineOf(Region home, RecalledBars.Bars bars) {
     var names = bars.regions().stream().map(Region::name).sorted().toList();
-    String source = bars.isFirstHand() ? FIRST_HAND : "";
-    return "# bars " + home + " " + bars.orderedAt() + " " + names + source + "\n";
+    return "# bars " + home + " " + bars.orderedAt() + " " + names + FIRST_HAND + "\n";
   }
 
   private static RecalledBars barsIn(MatchResult line) {
@@ -177,7 +179,7 @@ public final class InForceFile {
             .filter(name -> !name.isEmpty())
             .map(Region::new)
             .collect(Collectors.toUnmodifiableSet());
-    var bars = new RecalledBars.Bars(Long.parseLong(line.group(2)), regions, line.group(4) != null);
+    var bars = new RecalledBars.Bars(Long.parseLong(line.group(2)), regions);
     return new RecalledBars(Map.of(new Region(line.group(1)), bars));
   }
 

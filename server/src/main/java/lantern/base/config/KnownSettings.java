@@ -222,7 +222,8 @@ final class KnownSettings {
 
   /**
    * Outside the home, admitting a region takes the file too, and so does barring one by a log that
-   * has had no order or has gone back. The home may have been restored.
+   * has had no order or has gone back. The home may have been restored. A recalled bar binds a log
+   * that lacks its order, whatever the file says.
    */
   private Residency lists(
       Config before, Config file, ConfigRecord record, HomeSettings ours, RecalledBars recalled) {
@@ -245,11 +246,9 @@ final class KnownSettings {
           if (recalled.bars(region, home)) {
             long barredAt = recalled.orderedAt(home);
             boolean logLacksTheOrder = settings.orderedAt() < barredAt;
-            if (logLacksTheOrder && !isWanted) return false;
-            // A newer log may be a new home's. A home must not send while it waits to hear its own.
-            boolean isLogOlder =
-                settings.version() < barredAt && (settings.exist() || home.equals(own));
-            if (isLogOlder && recalled.isFirstHand(home)) return false;
+            // A home must not send while it waits to hear its log. Elsewhere no copy need go yet.
+            boolean mayWait = !settings.exist() && !home.equals(own) && isWanted;
+            if (logLacksTheOrder && !mayWait) return false;
             boolean awaitsAnOrder =
                 home.equals(own)
                     ? !settings.exist() && !record.isKnown()

@@ -39,6 +39,9 @@ public final class LiveConfig implements Supplier<Config> {
   /** The most replicas of one region that a process asks at once. */
   public static final int ASKED_IN_EACH_REGION = 5;
 
+  private static final String RECALLED_BAR =
+      "a replica recalls an order that bars %s, and the home's log lacks it, as after a restore or a drill. No copy is kept there until you order the list that you want";
+
   private static final System.Logger LOG = System.getLogger(LiveConfig.class.getName());
 
   /** A refusal may quote the file, and must fit a gateway's report. */
@@ -155,8 +158,7 @@ public final class LiveConfig implements Supplier<Config> {
     this.known = new KnownSettings(region);
     this.proposer = new SettingsProposer(region);
     known.hear(peers);
-    var read = former.with(former.recalled().fromAFolder());
-    var record = self.isPresent() ? read.taught(region, peers) : read;
+    var record = self.isPresent() ? former.taught(region, peers) : former;
     // It refused such a file while it ran, and goes on as it did then.
     var refusal = new ConfigChange(record.config(), file).movesAnIdOutside(region);
     var taken = refusal.isEmpty() ? file : file.withRecorded(record.config());
@@ -352,10 +354,15 @@ public final class LiveConfig implements Supplier<Config> {
     new SettingsDraft(region, known.of(region), record.config())
         .unlisted()
         .forEach(it -> all.add(ConfigChange.removal(it)));
-    var topology = record.config().topology();
-    if (known.of(region).keepers().stream()
-        .anyMatch(it -> topology.has(it) && !topology.keeps(it, region)))
-      all.add(narrowing(region) + "other replicas recall that order, and the home's log lacks it");
+    for (var home : record.config().topology().regions()) {
+      var barred =
+          known.of(home).keepers().stream()
+              .filter(it -> record.recalled().bars(it, home))
+              .filter(it -> home.equals(region) || it.equals(region))
+              .map(Region::name)
+              .collect(Collectors.joining(", "));
+      if (!barred.isEmpty()) all.add(narrowing(home) + RECALLED_BAR.formatted(barred));
+    }
     if (!new ConfigChange(stored, record.config()).removedRegions().isEmpty())
       all.add("an order is not recorded, since in-force.yaml cannot be written; mend the disk");
     return all;

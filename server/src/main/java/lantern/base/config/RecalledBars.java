@@ -13,29 +13,26 @@ import lantern.base.settings.HomeSettings;
 
 /**
  * The regions that each home's log has barred. Records carry this, so that it outlasts a log that
- * is restored or lost.
+ * is restored or lost. A drill's bar looks the same, and so also holds until the next order.
  */
 public record RecalledBars(Map<Region, Bars> byHome) {
   public static final RecalledBars NONE = new RecalledBars(Map.of());
 
   /**
    * @param orderedAt the log's {@link HomeSettings#orderedAt} when it barred them
-   * @param isFirstHand whether only running processes have passed this on since the log showed it.
-   *     What has come from a folder may be a drill's.
    */
-  public record Bars(long orderedAt, Set<Region> regions, boolean isFirstHand) {
+  public record Bars(long orderedAt, Set<Region> regions) {
     private Bars plus(Bars other) {
       if (orderedAt != other.orderedAt) return orderedAt > other.orderedAt ? this : other;
       var both = Stream.concat(regions.stream(), other.regions.stream());
-      return new Bars(
-          orderedAt, both.collect(toUnmodifiableSet()), isFirstHand || other.isFirstHand);
+      return new Bars(orderedAt, both.collect(toUnmodifiableSet()));
     }
   }
 
   static RecalledBars in(HomeSettings log, Region home) {
     var barred = log.regions().keySet().stream().filter(it -> !log.allows(it));
     return new RecalledBars(
-        Map.of(home, new Bars(log.orderedAt(), barred.collect(toUnmodifiableSet()), true)));
+        Map.of(home, new Bars(log.orderedAt(), barred.collect(toUnmodifiableSet()))));
   }
 
   /** For each home, the later order counts. */
@@ -45,14 +42,13 @@ public record RecalledBars(Map<Region, Bars> byHome) {
     return new RecalledBars(Map.copyOf(both));
   }
 
-  /** Forgets each bar that is not in force, so that a drill's cannot wait for a later file. */
+  /** Forgets each bar that is not in force, so that a removed home's cannot bind its successor. */
   RecalledBars within(Topology inForce) {
     var left = new HashMap<Region, Bars>();
     for (var home : inForce.regions()) {
       if (!(byHome.get(home) instanceof Bars bars)) continue;
       var barred = bars.regions.stream().filter(it -> inForce.has(it) && !inForce.keeps(it, home));
-      left.put(
-          home, new Bars(bars.orderedAt, barred.collect(toUnmodifiableSet()), bars.isFirstHand));
+      left.put(home, new Bars(bars.orderedAt, barred.collect(toUnmodifiableSet())));
     }
     left.values().removeIf(it -> it.orderedAt == 0 && it.regions.isEmpty());
     return new RecalledBars(Map.copyOf(left));
@@ -69,19 +65,9 @@ public record RecalledBars(Map<Region, Bars> byHome) {
           var log = logs.apply(home);
           boolean overrules =
               log.exist() && log.orderedAt() < bars.orderedAt && !bars.equals(byHome.get(home));
-          return overrules ? new Bars(bars.orderedAt + 1, bars.regions, bars.isFirstHand) : bars;
+          return overrules ? new Bars(bars.orderedAt + 1, bars.regions) : bars;
         });
     return new RecalledBars(Map.copyOf(left));
-  }
-
-  RecalledBars fromAFolder() {
-    var all = new HashMap<>(byHome);
-    all.replaceAll((_, bars) -> new Bars(bars.orderedAt, bars.regions, false));
-    return new RecalledBars(Map.copyOf(all));
-  }
-
-  boolean isFirstHand(Region home) {
-    return byHome.get(home) instanceof Bars it && it.isFirstHand;
   }
 
   boolean bars(Region region, Region home) {

@@ -43,11 +43,7 @@ class InForceQuestionsTest {
     var west = theirs.replica(B).region();
     var north = new Region("north");
     var bars =
-        Map.of(
-            west,
-            new Bars(5, Set.of(north, new Region("south")), true),
-            north,
-            new Bars(6, Set.of(), false));
+        Map.of(west, new Bars(5, Set.of(north, new Region("south"))), north, new Bars(6, Set.of()));
     var record = new ConfigRecord(theirs, ConfigRecord.Basis.ASSUMED, 7, new RecalledBars(bars));
     var settings =
         new HomeSettings(

@@ -5,19 +5,23 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigRecord;
 import lantern.base.config.RecalledBars;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topics.Page;
+import lantern.base.topic.Topics.Read;
 import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
@@ -176,7 +180,6 @@ class LoggedSettingsTest {
   }
 
   @Test
-  @KnownBug("restore-applies-a-pending-widening")
   void andIfEveryOtherReplicaHasRestartedToo() {
     start(first);
     var narrow = first.with(nowhere);
@@ -193,7 +196,6 @@ class LoggedSettingsTest {
   }
 
   @Test
-  @KnownBug("restore-applies-a-pending-widening")
   void andIfTheRestoredLogHasSinceTakenALongerTime() {
     start(first);
     var narrow = first.with(nowhere);
@@ -265,7 +267,7 @@ class LoggedSettingsTest {
   }
 
   @Test
-  void oneThatRecallsAFormerLogBarsNobodyFromTheNewOne() {
+  void oneThatRecallsAFormerLogBarsThatRegionFromTheNewOneUntilAnOrder() {
     start(first);
     var narrow = first.with(nowhere);
     give(narrow);
@@ -281,11 +283,32 @@ class LoggedSettingsTest {
     rest.forEach(it -> files.startWithNoRecord(it, first));
     world.runFor(ofSeconds(30));
     assertTrue(files.logged(home).allows(abroad.region));
+    var earlier = store();
 
     answers.run();
-    world.runFor(ofSeconds(15));
+    give(first);
 
-    rest.forEach(it -> assertEquals(first, files.inForce(it).config()));
+    assertBarredUntilAnOrderThatCostsNoEvent(earlier);
+  }
+
+  @Test
+  void butABarIsForgottenWithItsHomeByAllThatHearOfTheRemoval() {
+    start(first);
+    var closed = first.with(new Residency(Map.of(abroad.region, Set.of()), Set.of()));
+    give(closed);
+    files.applyUntilDone(closed);
+    abroad.kill();
+    var without = files.listing(world.machines.subList(0, 4), ofMinutes(10));
+    give(without);
+    files.applyUntilDone(without);
+    world.judge.historyIsLost = true;
+    files.forgetLog(abroad.region);
+
+    give(first);
+    files.startWithNoRecord(abroad.wipe(), first);
+    world.runFor(ofSeconds(20));
+
+    assertInForce(first);
   }
 
   @Test
@@ -306,29 +329,39 @@ class LoggedSettingsTest {
   }
 
   @Test
-  @KnownBug("unlogged-longer-time-is-forgotten")
-  void aLongerTimeThatOneReplicaHadOutlastsItsRecordAndItsFile() {
+  void aLongerTimeThatOnlyALostRecordAndFileHadFallsNoLowerThanTheLog() {
     start(first);
     var early = voters.getLast();
     files.give(early, () -> files.listing(world.machines, ofHours(1)));
     world.runFor(ofSeconds(8));
 
-    files.startWithNoRecord(early.wipe(), first);
+    files.startWithNoRecord(early.wipe(), files.listing(world.machines, ofMinutes(5)));
+    world.runFor(ofSeconds(15));
 
-    assertEquals(ofHours(1), files.inForce(early).config().retention());
+    assertInForce(first);
   }
 
   @Test
-  void aDrillsOrderBarsNobodyNowOrUnderALaterFile() {
+  void aDrillsOrderBarsThatRegionUntilTheNextOrder() {
     start(first);
     var narrow = first.with(nowhere);
-    var bars = new RecalledBars.Bars(Integer.MAX_VALUE, Set.of(abroad.region), true);
+    var endTheDrill = backUp(world.machines, first);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    files.forgetLog(home);
+    endTheDrill.run();
+    assertInForce(first);
+    var earlier = store();
+    // The drill's clock was ahead, so no later order of the real home has a higher version.
+    var barred = Set.of(world.machines.get(3).region, abroad.region);
+    var bars = new RecalledBars.Bars(Integer.MAX_VALUE, barred);
     var drilled =
         new ConfigRecord(narrow, ConfigRecord.Basis.KNOWN, 0, new RecalledBars(Map.of(home, bars)));
+
     files.start(voters.getLast().kill(), first, drilled);
     world.runFor(ofSeconds(15));
-    give(narrow);
-    assertInForce(first);
+
+    assertBarredUntilAnOrderThatCostsNoEvent(earlier);
   }
 
   @Test
@@ -516,6 +549,36 @@ class LoggedSettingsTest {
     files.start(early.kill(), without, ConfigRecord.lost(without, home, Set.of()));
     world.runFor(ofSeconds(15));
     assertTrue(files.inForce(early).config().topology().has(abroad.region));
+  }
+
+  private void assertBarredUntilAnOrderThatCostsNoEvent(Cursor earlier) {
+    assertFalse(abroad.running().keeps(home));
+    assertTrue(files.logged(home).allows(abroad.region));
+    for (var it : List.of(voters.getFirst(), abroad)) {
+      var pending = files.inForce(it).pending().toString();
+      assertTrue(pending.contains("recalls an order that bars " + abroad.region), pending);
+    }
+    var later = store();
+
+    files.applyUntilDone(first);
+    world.settle().runFor(ofSeconds(15));
+
+    assertInForce(first);
+    assertTrue(files.isApplied(first));
+    var from = new Cursor(earlier.epoch(), earlier.seq() - 1);
+    var read = new Read(world.topics.getFirst(), from, 2, 64 << 10, false);
+    var pages = new ArrayList<Page>();
+    world.machines.forEach(it -> it.process.topics().read(read, pages::add));
+    world.runUntil("every replica answers", () -> pages.size() == world.machines.size());
+    for (var page : pages) {
+      var seqs = assertInstanceOf(Page.Events.class, page).events().stream().map(it -> it.seq());
+      assertEquals(List.of(earlier.seq(), later.seq()), seqs.toList());
+    }
+  }
+
+  private Cursor store() {
+    var outcome = world.publish(voters.getFirst(), world.topics.getFirst());
+    return assertInstanceOf(Outcome.Stored.class, outcome).cursor();
   }
 
   private void restoreTwoRegionsAndTheirFilesFromBeforeANarrowing() {
