@@ -1,11 +1,3 @@
-# In rare seeds, a config file is obeyed before its order (open)
+**Cause.** [The judge](../judging-settings.md). In 960029 and 960116, a replica with no record borrowed a neighbour's uncommitted 11 minutes, and then took the log's 10. In 960056, an order cut 12 minutes to 10, and a late file kept 11. No time fell below its log's.
 
-**Found by** a sweep of 250 new seeds of `settings`, from 960000, of which 240 passed.
-
-**How it showed.** Three seeds broke the rule that a config file deletes nothing before an order.
-
-**Cause.** Not traced. They may be cases of [a forgotten longer time](unlogged-longer-time-is-forgotten.md).
-
-**Why it is open.** They were found too late for a fix to be tested.
-
-**Test.** `HeavySeedsTest.noFileDeletesWithoutAnOrder`, marked.
+**Tests.** In `LoggedSettingsTest`, `soDoesOneThatAnEmptyFolderBorrowsFromANeighbour` and `anOrderShortensATimeOnlyAsFarAsALateFileAgrees`.

@@ -1,11 +1,7 @@
-# In rare seeds, a process admits a region with no order (open)
+**Cause.** [The judges](../judging-settings.md). All three seeds now play to the end, and no region gets an event that was committed after its bar.
 
-**Found by** a sweep of 250 new seeds of `settings`, from 960000, of which 240 passed.
+- In 960080, a restored replica borrowed a neighbour's list 1.3 s after the log had narrowed it.
+- In 960147, a replica took the wider list that both the log and its file had, and read a narrower file in the same review.
+- In 960186, a lost record borrowed the ordered list of a home that had no log yet.
 
-**How it showed.** Three seeds broke rules of residency. Each run stops there, so a leak was neither seen nor ruled out.
-
-**Cause.** Not confirmed. In 960080, a replica is restored half a second after it carried out a narrowing, and probably borrows the wider list from neighbours that have yet to. In 960186 and 960147, a removed region is being added again. In the first of those, its home has not formed when a process admits itself to it.
-
-**Why it is open.** They were found too late for a fix to be tested. They also fail at 66c8bc20.
-
-**Test.** `HeavySeedsTest.noListWidensWithoutItsOrder`, marked. Any change to the server may draw other worlds from these seeds.
+**Test.** `LoggedSettingsTest.aLostRecordThatBorrowsAListWhichHasJustNarrowedFollowsTheLog`, and the `settings` seeds.

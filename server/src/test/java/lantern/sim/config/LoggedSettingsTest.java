@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
@@ -300,7 +301,8 @@ class LoggedSettingsTest {
     abroad.kill();
     var without = files.listing(world.machines.subList(0, 4), ofMinutes(10));
     give(without);
-    files.applyUntilDone(without);
+    files.apply(without, List.of(leaderOfFirstLane(), world.machines.get(3)));
+    world.runUntil("the others hear of it", () -> files.isApplied(without));
     world.judge.historyIsLost = true;
     files.forgetLog(abroad.region);
 
@@ -339,6 +341,52 @@ class LoggedSettingsTest {
     world.runFor(ofSeconds(15));
 
     assertInForce(first);
+  }
+
+  @Test
+  void soDoesOneThatAnEmptyFolderBorrowsFromANeighbour() {
+    start(first);
+    files.give(voters.getFirst(), () -> files.listing(world.machines, ofHours(1)));
+    world.runFor(ofSeconds(8));
+    var emptied = voters.getLast().wipe();
+
+    files.startWithNoRecord(emptied, first);
+    world.runFor(ofSeconds(15));
+
+    assertEquals(first, files.inForce(emptied).config());
+  }
+
+  @Test
+  void anOrderShortensATimeOnlyAsFarAsALateFileAgrees() {
+    start(first);
+    var late = voters.stream().filter(it -> !it.equals(leaderOfFirstLane())).findFirst().get();
+    var shorter = files.listing(world.machines, ofMinutes(5));
+    give(shorter);
+    files.give(late, () -> files.listing(world.machines, ofMinutes(7)));
+    world.runFor(ofSeconds(8));
+
+    files.apply(shorter);
+    world.runFor(ofSeconds(10));
+
+    assertEquals(shorter.retention(), files.logged(home).retention());
+    assertEquals(ofMinutes(7), files.inForce(late).config().retention());
+  }
+
+  @Test
+  void aLostRecordThatBorrowsAListWhichHasJustNarrowedFollowsTheLog() {
+    start(first);
+    var narrow = first.with(nowhere);
+    give(narrow);
+    Predicate<Machine> hasNarrowed = it -> files.inForce(it).config().equals(narrow);
+    files.apply(narrow);
+    world.runUntil("a voter narrows", () -> voters.stream().anyMatch(hasNarrowed));
+    var quickest = voters.stream().filter(hasNarrowed).findFirst().get().kill();
+
+    files.start(quickest, first, ConfigRecord.lost(first, home, Set.of()));
+    assertEquals(first, files.inForce(quickest).config());
+    world.runFor(ofSeconds(15));
+
+    assertInForce(narrow);
   }
 
   @Test
