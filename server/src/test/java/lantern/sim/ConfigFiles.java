@@ -149,7 +149,7 @@ public final class ConfigFiles {
       store(host, live.inForce().record());
       machine.ownFile = live.get().topology();
       if (machine.start().isUp()) {
-        machine.process.disk.keepUnlistedWhile(live::isLost);
+        machine.process.disk.keepUnlistedWhile(live::mayLackAHome);
         putInForce(machine.process, live.inForce().record());
       }
     } else if (host instanceof GatewayHost gateway) {

@@ -180,9 +180,14 @@ public final class LiveConfig implements Supplier<Config> {
     noteTaken();
   }
 
-  /** Whether it cannot tell what was in force. Safe on any thread. */
-  public boolean isLost() {
-    return inForce.record.basis() == Basis.LOST;
+  /**
+   * Whether a home that is not in force may never have been removed. The record may be lost, or
+   * borrowed from a replica that lacks a region which the log lists. Safe on any thread.
+   */
+  public boolean mayLackAHome() {
+    var now = inForce;
+    return now.record.basis() == Basis.LOST
+        || now.unfinished.stream().anyMatch(it -> it.startsWith(REMOVAL));
   }
 
   /** How a pending deletion starts, if it narrows that home's residency. */
