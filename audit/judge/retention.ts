@@ -93,6 +93,9 @@ function arrivals(ledger: Ledger, regions: string[]): (topic: string, seq: numbe
     Math.max(...regions.map((region) => firstSeen.get(`${region} ${topic}`)?.[seq] ?? Infinity));
 }
 
+/** The share of `retention` that a reset may come later, for clocks that drift. */
+const DRIFT = 0.0005;
+
 /** Cursors age from the start of the span at the earliest, in every region but the one it names. */
 function expectExpiry(
   ledger: Ledger,
@@ -107,7 +110,7 @@ function expectExpiry(
     const { who, replica, topic, seq, reset, at } = resume;
     if (homeOf(topic) === span.region || away.some(({ id }) => id === replica)) continue;
     const since = Math.max(span.at, reachedAllBy(topic, seq + 1));
-    const overMs = at - since - settings.retentionMs - 5000;
+    const overMs = at - since - settings.retentionMs * (1 + DRIFT) - 5000;
     if (overMs <= 0) continue;
     expect(
       reset ? 0 : overMs,
@@ -179,7 +182,7 @@ export const RETENTION_CHECKS: Check[] = [
   },
   {
     name: 'expires',
-    promise: 'with all regions healthy, a cursor older than retention + 5 s is reset',
+    promise: 'with all regions healthy, a cursor older than retention + 5 s + 0.05% is reset',
     times(ledger, expect) {
       for (const span of ledger.spans('healthy')) expectExpiry(ledger, span, expect);
     },

@@ -10,7 +10,7 @@ A real server adds 1.5 s to `retention` for cursors that lie unread in a socket,
 
 **Fix.** Every wait for `retention` is longer by 500 parts per million, which is the most that NTP changes a clock's rate. That is 0.3 s by default.
 
-**What remains.** The allowance stops at 1 s, since an event must also have expired 5 s after `retention`. No rule can meet both limits over days on a clock that is not corrected. With a `retention` over 33 minutes, the clock must keep within 1 s over that time.
+**What remained in 0.7.0.** The allowance stopped at 1 s, since an event had also to expire within 5 s after `retention`. No rule can meet both limits over days on a clock that is not corrected. With a `retention` over 33 minutes, the clock had to keep within 1 s over that time.
 
 A second model looked for a way to close that, and built none of these.
 
@@ -21,4 +21,6 @@ A second model looked for a way to close that, and built none of these.
 | The wall clock as a second witness | On a machine that is not corrected, it gains just as much |
 | Other replicas' clocks | A cluster of one has none, and all may gain together |
 
-**Tests.** `FastClockTest`, which needs no election. `LateExpiryTest#aClockThatRunsFastExpiresNothingEarly` shows what remains, and is marked as a known bug.
+**The second fix** is that first option, with a change of the promise. An early reset loses events that a client was owed, and a late one costs only disk. So the cap is gone, and a reset is promised by `retention` + 5 s + 0.05% of `retention`. Up to 33 minutes nothing changes.
+
+**Tests.** `FastClockTest`, which needs no election, and `LateExpiryTest#aClockThatRunsFastExpiresNothingEarly`, with a `retention` of 150 minutes.

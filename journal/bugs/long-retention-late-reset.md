@@ -10,4 +10,4 @@
 
 **Cost.** None. Under a `retention` of up to 27 minutes nothing changes.
 
-**Test.** `LateExpiryTest#aLongRetentionEndsAsPunctuallyAsAShortOne`, which also checks that it does not end early.
+**Test.** `LateExpiryTest#aLongRetentionEndsAsSoonAsItsAllowanceForDriftDoes`, which also checks that it does not end early.

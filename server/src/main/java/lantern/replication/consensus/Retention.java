@@ -32,9 +32,6 @@ public final class Retention {
     /** One part in this many is 500 per million, the most that NTP changes a clock's rate. */
     private static final int DRIFT_DIVISOR = 2000;
 
-    /** More could keep an event past the time by which it must have expired. */
-    private static final long MAX_DRIFT_MILLIS = 1000;
-
     static Policy read(WireReader in) {
       return new Policy(Duration.ofNanos(in.count()), Duration.ofNanos(in.count()));
     }
@@ -51,7 +48,7 @@ public final class Retention {
 
     /** How long a clock that runs fast must wait for {@code retention} to have passed. */
     private Duration safeRetention() {
-      return retention.plusMillis(Math.min(retention.toMillis() / DRIFT_DIVISOR, MAX_DRIFT_MILLIS));
+      return retention.plusMillis(retention.toMillis() / DRIFT_DIVISOR);
     }
   }
 

@@ -59,7 +59,6 @@ class LateExpiryTest {
 
   /** The clock gains 0.045%, which is within the 0.05% allowed. */
   @Test
-  @KnownBug("fast-clock-expires-early")
   void aClockThatRunsFastExpiresNothingEarly() {
     var policy = new Retention.Policy(ofMinutes(150), ofMinutes(150));
     world = World.running(new Settings(List.of(1), 1, policy, false, false, false), 1);
@@ -77,14 +76,15 @@ class LateExpiryTest {
   }
 
   @Test
-  void aLongRetentionEndsAsPunctuallyAsAShortOne() {
+  void aLongRetentionEndsAsSoonAsItsAllowanceForDriftDoes() {
     var policy = new Retention.Policy(ofDays(7), ofDays(7));
     world = World.running(new Settings(List.of(1), 1, policy, false, false, false), 1);
     long seq = store();
     var aWhile = ofMinutes(3);
+    var kept = policy.retention().plus(policy.retention().dividedBy(2000));
 
     world.runFor(aWhile);
-    world.machines.getFirst().jumpClock(policy.retention().minus(aWhile).minus(LEEWAY).toNanos());
+    world.machines.getFirst().jumpClock(kept.minus(aWhile).minus(LEEWAY).toNanos());
     assertFalse(world.runFor(LEEWAY).judge.hasExpired(world.topics.getFirst(), seq), "too early");
 
     assertTrue(
