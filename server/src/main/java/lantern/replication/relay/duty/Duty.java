@@ -39,6 +39,8 @@ public final class Duty {
   private static final long MAKE_KNOWN_NANOS = MILLISECONDS.toNanos(250);
 
   private final long relieveFitNanos;
+  private final boolean isAdded;
+  private final Streak reviewed = new Streak();
   private final Streak best = new Streak();
   private final Streak warm = new Streak();
   private final Streak bypassed = new Streak();
@@ -51,8 +53,10 @@ public final class Duty {
 
   /**
    * @param round how many lanes its first choice of puller takes before this one
+   * @param isAdded the lane is new to a running replica, so neighbours may be getting it too
    */
-  Duty(int round) {
+  Duty(int round, boolean isAdded) {
+    this.isAdded = isAdded;
     this.relieveFitNanos = WARM_UP_NANOS + round * Placement.BETWEEN_LANES_NANOS;
   }
 
@@ -105,6 +109,7 @@ public final class Duty {
     var puller = peers.puller();
     boolean isBest = isNext && (puller == null || own.beats(puller.rank()));
     boolean unheardPuller = (isBest || role == Role.PULLER) && peers.bridge() != null;
+    reviewed.note(true, nowNanos);
     best.note(isBest, nowNanos);
     warm.note(hasSource, nowNanos);
     bypassed.note(unheardPuller && role == Role.PULLER, nowNanos);
@@ -113,6 +118,7 @@ public final class Duty {
           case FOLLOWER, STANDBY, READY -> {
             if (!isBest || unheardPuller) yield standsBy ? Role.STANDBY : Role.FOLLOWER;
             if (puller == null && mayPullerBeUnheard) yield Role.STANDBY;
+            if (puller == null && mayHaveUnknownKeepers(nowNanos)) yield Role.STANDBY;
             if (puller == null && mayBeUnderrated(peers, nowNanos)) yield Role.STANDBY;
             if (puller == null) yield isPromisedToAnother(peers) ? Role.STANDBY : Role.PULLER;
             yield !mayKeep.test(puller) && mayRelieve(puller, nowNanos) ? Role.READY : Role.STANDBY;
@@ -127,6 +133,11 @@ public final class Duty {
   /** One that is ready takes the lane as soon as it is free, before it can hear of a better. */
   private boolean isPromisedToAnother(Peers peers) {
     return role != Role.READY && peers.any(peer -> peer.status().claim() == Claim.READY);
+  }
+
+  /** A neighbour that got the lane in the same moment has yet to say so. */
+  private boolean mayHaveUnknownKeepers(long nowNanos) {
+    return isAdded && !reviewed.hasLasted(MAKE_KNOWN_NANOS, nowNanos);
   }
 
   /** A neighbour that goes by this replica's former rank may be taking the free lane just now. */

@@ -45,7 +45,8 @@ public final class Succession {
     this.candidacy = candidacy;
     this.copier = copier;
     var order = topology.preferenceOrder(context.region(), lane.id());
-    this.duty = new Duty(topology.round(lane.id(), order.size()));
+    this.duty =
+        new Duty(topology.round(lane.id(), order.size()), context.neighbourhood().isSettled());
     this.isSurplus = lane.keeping() != Lane.Keeping.OWN;
     this.changes = topology.changes();
     this.turn = findTurn();

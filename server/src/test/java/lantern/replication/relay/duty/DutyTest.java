@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class DutyTest {
   private static final ReplicaId SELF = new ReplicaId("sydney-1");
 
-  private final Duty duty = new Duty(0);
+  private final Duty duty = new Duty(0, false);
   private long nowNanos;
 
   @Test
