@@ -28,9 +28,6 @@ final class Roster {
   /** What an entry takes of the heap, beyond its text. */
   private static final int ENTRY_BYTES = 240;
 
-  /** Rosters may be wrong for 20 s after an election, so an earlier expiry is not worth a write. */
-  private static final long LEAST_STORED_NANOS = SECONDS.toNanos(15);
-
   private static final int MAX_STORED_ENDED = 4 * MAX_LISTED;
 
   private record Held(int count, List<Member> members) {
@@ -180,9 +177,12 @@ final class Roster {
     holdsUntilNanos = Math.min(holdsUntilNanos, TabEntry.nextStep(unheardExpiryNanos, nowNanos));
   }
 
-  /** In steps, so that a member who fades away costs three writes, and a quick return none. */
+  /**
+   * In steps, so that a member who fades away costs five writes, and a quick return none. The last
+   * step ends while a new leader listens, so no run of elections renews it.
+   */
   private static long storedSeconds(long leftNanos) {
-    long steps = Math.ceilDiv(Math.clamp(leftNanos, LEAST_STORED_NANOS, STAY_NANOS), SLACK_NANOS);
+    long steps = Math.ceilDiv(Math.clamp(leftNanos, SLACK_NANOS, STAY_NANOS), SLACK_NANOS);
     return NANOSECONDS.toSeconds(steps * SLACK_NANOS);
   }
 }

@@ -84,6 +84,26 @@ class RosterPromisesTest {
     throughout(ofSeconds(25), () -> assertEquals(Set.of(ana.user, bob.user), bob.states.keySet()));
   }
 
+  /** Each leader hands on at least one step of 5 s less than it inherited. */
+  @Test
+  void aMemberWhoHasGoneIsUnlistedThoughTheLeaderChangesEveryTenSeconds() {
+    open(new World(Settings.of(3).withLanes(1), 1));
+    var lane = Attendee.rosterOf(room).lane(world.topology);
+    var doomed = world.addGateway(room.home());
+    Guest ana = join(world.addGateway(room.home()));
+    join(doomed);
+    gathering.requireRightWithin(AFTER_A_CHANGE);
+
+    doomed.kill(true);
+    for (int election = 0; election < 6; election++) {
+      var leader = world.leaders(lane).getFirst().kill();
+      world.runFor(ofSeconds(2));
+      leader.start();
+      world.runFor(ofSeconds(8));
+    }
+    assertEquals(Set.of(ana.user), ana.states.keySet());
+  }
+
   @Test
   void aLeaveShowsWhileNewcomersKeepTryingARoomOfAFullProject() {
     var small = new World(Settings.of(1).withLanes(1), 1);
