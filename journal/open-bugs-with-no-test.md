@@ -4,8 +4,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 
 | Issue | All that is known | Why no test shows it |
 |---|---|---|
-| [A split column ends the hold of a home with one lane](bugs/lost-column-of-one-lane-ends-the-hold.md) | It shows every time on 19 real processes, since bc673c61 | The simulator's scenario passes, and no other has been written |
-| [A second cut](bugs/second-cut-makes-feeds-late.md), [a member who has gone](bugs/handover-keeps-a-dead-member.md), and [closed streams](bugs/restart-closes-open-streams.md) | A model's last record of clients' requests | They were found after the code had been frozen |
+| [A second cut](bugs/second-cut-makes-feeds-late.md) and [closed streams](bugs/restart-closes-open-streams.md) | A model's last record of clients' requests | They were found after the code had been frozen |
 | A few viewers were behind when a run ended | [Two full-scale runs](the-harder-target.md#five-regions) | It was not traced, and has not been seen on one machine |
 | A region stayed behind after a cut past `max_hold` | [One audit run of three](audit-runs.md), on 0.2.0 | It has not come back, and no cause was found. The simulator's `lasting` seeds make such cuts, and require every region to catch up |
 | A reconnect storm did not end | [One run of a benchmark](earlier-measurements.md), on 0.3.0 | The same. It may have been the benchmark's fault |
@@ -24,7 +23,6 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Five regions fell far behind on oversold hosts | [Full-scale runs](five-region-runs.md), with no control | No cause was found. `starved-heir-keeps-its-lane` is a suspect, and has a test |
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
 | A list widens with no order, which may be `list-widens-in-rare-seeds` | Seeds 18 and 27 of `residency`, near cd7f58f7, if a replica waits 250 ms before it takes a new lane. In 27, a barred replica read a file that admitted its region, and put that in force | It did not come back when that wait was written again |
-| [A new lane has two pullers](bugs/new-lane-has-two-pullers.md) | Seed 18 of `residency` at 2f829f6e | Later commits shifted its timing |
 | [A rolling restart fails publishes on starved hosts](bugs/cold-neighbours-fail-a-rollout.md) | Two runs of `scripts/operations-run` on four cores | Its scenario failed only by chance |
 | [A doubted certificate](bugs/status-doubts-a-working-certificate.md) | A model's run on real processes | The same files are an outage if clients trust the new authority, and no replica can tell |
 

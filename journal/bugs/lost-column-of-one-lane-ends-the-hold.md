@@ -12,10 +12,14 @@
 
 **Cost.** The home cannot tell a split from a majority that is down, so it then holds events for up to `max_hold` too. After that it no longer waits for the replicas that are left.
 
-## It is open again
+## It came back
 
 The last run of its script on real processes reset the viewer on all 24 topics, in 2 of 2 runs on 21a2cff3. The control, with two lanes, passed. The script passes at the parent of bc673c61 and fails there, so [the fix for a region that has shrunk](shrunk-region-ends-the-hold.md) brought it back. That moved the rule from the home to the puller, which now reports position 1 from the smaller side.
 
-Why the home then lets events expire has not been traced. The simulator's test still passes, so it lacks something that the real scene has. One difference is that there the viewer has been level for 8 s of a `retention` of 10 s.
+**Cause.** The smaller side needs about 400 ms to notice a split, and meanwhile reports events that the majority lacks. `Receipts` confirmed a report once *any* report followed 2 s later. While that side's reports were ignored, none did. Now its reports of position 1 confirmed the earlier one, and those events expired.
 
-No fix was tried, since it was found after the code had been frozen. Taking bc673c61 back is the first thing to try: its own bug needs a shrink as well as a split.
+The simulator's test published one event, on one seed, and no report caught that event in time. The same scene failed on 6 of 12 seeds.
+
+**Fix.** A report drops every unconfirmed one that is above it. A puller that is behind now delays expiry slightly.
+
+**Tests.** `ReceiptsTest`, and `HoldEvidenceTest`, which now publishes through the split.
