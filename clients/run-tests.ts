@@ -5,8 +5,11 @@ import { basename, resolve } from 'node:path';
 import { run } from 'node:test';
 import { spec } from 'node:test/reporters';
 
-/** Those that take over a minute, longest first. A run ends with each file's time. */
-const LONGEST: string[] = [];
+/** The files that take minutes, longest first. The others follow by name. */
+const LONGEST =
+  `outbox-mistakes outbox outbox-migrations outbox-clocks forming outbox-owners install
+  outbox-lag console seals residency outbox-strangers keeping outbox-deletions browser random-restores
+  outbox-recipe revoking api moving outbox-rights outbox-blind-spots outbox-claims`.split(/\s+/);
 
 const rank = (file: string) =>
   LONGEST.indexOf(basename(file, '.test.ts')) + 1 || LONGEST.length + 1;
