@@ -43,7 +43,8 @@ final class SeedRange {
       world.apply(seed).forEach((what, times) -> totals.merge(what, times, Long::sum));
       if (passed.incrementAndGet() % 500 == 0) System.out.println(passed + " passed so far");
     } catch (AssertionError e) {
-      fail(e.getMessage());
+      String finding = String.valueOf(e.getMessage());
+      fail(finding.startsWith("seed ") ? finding : "seed " + seed + ": " + finding);
       if (count == 1) e.getCause().printStackTrace(System.out);
     } catch (RuntimeException | Error e) {
       fail("seed " + seed + " did not finish: " + e);
