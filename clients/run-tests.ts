@@ -14,7 +14,13 @@ const LONGEST =
 const rank = (file: string) =>
   LONGEST.indexOf(basename(file, '.test.ts')) + 1 || LONGEST.length + 1;
 
-const hasMarks = (file: string) => readFileSync(file, 'utf8').includes("/marks.ts'");
+const MARKS = { 'known-bugs': 'knownBug(', 'outside-fault-model': 'outsideFaultModel(' };
+
+const hasMarks = (file: string) =>
+  Object.entries(MARKS).some(
+    ([group, call]) =>
+      process.env.MARKED?.includes(group) && readFileSync(file, 'utf8').includes(call),
+  );
 
 const [atOnce, ...named] = process.argv.slice(2);
 const files = named
