@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Keep;
@@ -72,15 +73,26 @@ public final class Author {
 
   /** One attempt. There is no answer if the replica dies first, or is in the wrong region. */
   public void publish(Host via, List<Draft> drafts, Consumer<List<Outcome>> answer) {
+    publish(via, drafts, List.of(), answer);
+  }
+
+  /**
+   * @param ballast adds to the request's bytes. It is for topics that nobody reads, and no judge
+   *     sees it
+   */
+  public void publish(
+      Host via, List<Draft> drafts, List<Draft> ballast, Consumer<List<Outcome>> answer) {
     var process = via.running();
     if (process == null) return;
     if (!drafts.stream().allMatch(it -> process.keeps(it.topic().home()))) return;
     long askedAtNanos = world.time.nowNanos();
     var answers = new ArrayList<List<Outcome>>();
+    var request =
+        ballast.isEmpty() ? drafts : Stream.concat(drafts.stream(), ballast.stream()).toList();
     Consumer<List<Outcome>> judged =
         outcomes -> {
           Judge.require(
-              answers.isEmpty() && outcomes.size() == drafts.size(), "each draft is answered once");
+              answers.isEmpty() && outcomes.size() == request.size(), "each draft is answered once");
           answers.add(outcomes);
           for (int i = 0; i < drafts.size(); i++)
             world.judge.answered(drafts.get(i), outcomes.get(i));
@@ -90,7 +102,7 @@ public final class Author {
         drafts.size(),
         () -> {
           drafts.forEach(world.judge::asked);
-          process.publish(drafts, process.nowNanos(), judged);
+          process.publish(request, process.nowNanos(), judged);
         });
     world.time.after(
         SECONDS.toNanos(5),

@@ -28,6 +28,10 @@ final class Batches implements AutoCloseable {
   private final Map<TopicDigest, Topic> byOwnerRecord = new HashMap<>();
   private final Map<Long, Written> byChain = new HashMap<>();
   private final Map<Long, Dictionary> dictionaries = new HashMap<>();
+
+  /** By a batch's chain, the entry that has its dictionary. */
+  private final Map<Long, Entry> carriers = new HashMap<>();
+
   private final Unpacker unpacker = new Unpacker();
 
   /** Each attempt has its own data, so the data names it. */
@@ -109,9 +113,12 @@ final class Batches implements AutoCloseable {
   private Dictionary dictionaryOf(Entry entry, Batch batch) {
     var next = entry;
     while (next.position() > batch.dictionaryPosition()) {
-      next = byChain.get(next.previousChain()).entry;
+      var shortcut = carriers.get(next.previousChain());
+      boolean isSame = shortcut != null && shortcut.position() == batch.dictionaryPosition();
+      next = isSame ? shortcut : byChain.get(next.previousChain()).entry;
     }
     var carrier = next;
+    carriers.put(entry.chain(), carrier);
     return dictionaries.computeIfAbsent(carrier.chain(), _ -> unpacker.dictionaryIn(carrier));
   }
 }

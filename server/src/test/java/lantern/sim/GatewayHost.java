@@ -94,7 +94,7 @@ public final class GatewayHost extends Host {
     }
 
     @Override
-    Freshness.Standing standing(Region home) {
+    public Freshness.Standing standing(Region home) {
       return upstream.of(home);
     }
 

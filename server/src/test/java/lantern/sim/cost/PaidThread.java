@@ -25,8 +25,11 @@ public final class PaidThread {
   long owedNanos;
   long usedNanos;
 
-  /** Its processor time as the scheduler counts it, which sleep does not save up. */
+  /** Its processor time as the scheduler counts it, while it is awake. */
   long virtualNanos;
+
+  /** How far that was behind the others' when it fell asleep. */
+  long creditNanos;
 
   boolean isAsleep = true;
   boolean hasJustWoken;

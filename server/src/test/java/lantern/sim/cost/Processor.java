@@ -10,14 +10,14 @@ import lantern.sim.Timeline;
 
 /**
  * A host's cores, shared fairly among its threads and any rivals, much as Linux does it. The thread
- * that has had least goes next, and one that wakes within its share takes a rival's core at once.
+ * that has had least goes next. Sleep earns it nothing, but it keeps what it was owed for waiting,
+ * and may use that to take a rival's core at once.
  */
 public final class Processor {
-  private static final long SLICE_NANOS = MILLISECONDS.toNanos(3);
+  private static final long SLICE_NANOS = MILLISECONDS.toNanos(4);
 
   private final class Core {
     PaidThread thread;
-    PaidThread promised;
     long sinceNanos;
     long sliceEndNanos;
     long plans;
@@ -47,9 +47,10 @@ public final class Processor {
         work();
         return;
       }
-      if (hasMore) waiting.add(thread);
-      else thread.isAsleep = true;
+      var leaving = thread;
       thread = null;
+      if (hasMore) waiting.add(leaving);
+      else putToSleep(leaving);
       dispatch();
     }
 
@@ -73,6 +74,9 @@ public final class Processor {
 
   final Timeline time;
 
+  /** How many times the usual price it pays. */
+  double slowness = 1;
+
   /** Nothing is charged, so that a scene can be set up quickly. */
   boolean isFree;
 
@@ -81,7 +85,6 @@ public final class Processor {
   private final List<PaidThread> rivals = new ArrayList<>();
   private final List<PaidThread> waiting = new ArrayList<>();
   private PaidThread running;
-  private long leastVirtualNanos;
   private boolean isDispatchDue;
   private boolean isStopped;
 
@@ -98,7 +101,8 @@ public final class Processor {
 
   /** Charges the thread whose code is running. A step of the simulator's own pays nothing. */
   public void charge(Price price, double times) {
-    if (running != null && !isFree) running.owedNanos += (long) (times * price.nanos(scale));
+    if (running != null && !isFree)
+      running.owedNanos += (long) (times * slowness * price.nanos(scale));
   }
 
   /** Sends once the job is paid for. All that it sends on one socket shares a write. */
@@ -129,10 +133,11 @@ public final class Processor {
       if (core.thread != null && rivals.contains(core.thread)) core.vacate();
     }
     rivals.clear();
+    long meanNanos = meanVirtualNanos(0);
     for (int i = 0; i < count; i++) {
       var rival = new PaidThread(this, "rival");
       rival.owedNanos = Long.MAX_VALUE;
-      rival.virtualNanos = leastVirtualNanos;
+      rival.virtualNanos = meanNanos + i * SLICE_NANOS / count;
       rivals.add(rival);
     }
     waiting.addAll(rivals);
@@ -157,22 +162,47 @@ public final class Processor {
 
   void wake(PaidThread thread) {
     thread.isAsleep = false;
-    thread.virtualNanos = Math.max(thread.virtualNanos, leastVirtualNanos);
     thread.hasJustWoken = true;
+    thread.virtualNanos = meanVirtualNanos(0) - thread.creditNanos;
     waiting.add(thread);
-    if (!rivals.isEmpty()) displaceRivalFor(thread);
+    if (!rivals.isEmpty() && thread.equals(leastServed())) displaceRivalFor(thread);
     dispatchSoon();
   }
 
-  private void displaceRivalFor(PaidThread thread) {
+  private void putToSleep(PaidThread thread) {
+    thread.isAsleep = true;
+    long creditNanos = meanVirtualNanos(thread.virtualNanos) - thread.virtualNanos;
+    thread.creditNanos = Math.clamp(creditNanos, -2 * SLICE_NANOS, 2 * SLICE_NANOS);
+  }
+
+  /** Of the threads that have a core or wait for one. */
+  private long meanVirtualNanos(long ifNone) {
     long sumNanos = 0;
-    for (var rival : rivals) sumNanos += rival.virtualNanos;
-    if (thread.virtualNanos > sumNanos / rivals.size()) return;
+    int count = waiting.size();
+    for (var thread : waiting) sumNanos += thread.virtualNanos;
+    for (var core : cores) {
+      if (core.thread == null) continue;
+      sumNanos += core.thread.virtualNanos + time.nowNanos() - core.sinceNanos;
+      count++;
+    }
+    return count == 0 ? ifNone : sumNanos / count;
+  }
+
+  private PaidThread leastServed() {
+    var least = waiting.getFirst();
+    for (var thread : waiting) {
+      if (thread.virtualNanos < least.virtualNanos) least = thread;
+    }
+    return least;
+  }
+
+  private void displaceRivalFor(PaidThread thread) {
     for (var core : cores) {
       if (core.thread == null || !rivals.contains(core.thread)) continue;
+      core.settle();
+      if (core.thread.virtualNanos <= thread.virtualNanos) continue;
       waiting.add(core.thread);
       core.vacate();
-      core.promised = thread;
       return;
     }
   }
@@ -192,13 +222,7 @@ public final class Processor {
   private void dispatch() {
     for (var core : cores) {
       if (core.thread != null || waiting.isEmpty() || isStopped) continue;
-      var least = waiting.getFirst();
-      for (var thread : waiting) {
-        if (thread.virtualNanos < least.virtualNanos) least = thread;
-      }
-      leastVirtualNanos = Math.max(leastVirtualNanos, least.virtualNanos);
-      var next = waiting.contains(core.promised) ? core.promised : least;
-      core.promised = null;
+      var next = leastServed();
       waiting.remove(next);
       core.take(next);
     }

@@ -1,0 +1,113 @@
+package lantern.sim.cost;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import lantern.edge.delivery.Delivery;
+import lantern.edge.port.PortRules;
+import lantern.edge.port.limits.PortLimits;
+
+/**
+ * The product's delivery core and lobby on a paid thread. It follows {@code Shard}'s {@code work}
+ * and {@code tick} step by step, since those need real sockets. Change it when they change.
+ */
+final class PaidShard {
+  private static final int TLS_STARTS_AT_A_TIME = 4;
+  private static final int DISMISS_ONE_IN = 6;
+  private static final long NAP_NANOS = MILLISECONDS.toNanos(2);
+  private static final long TICK_NANOS = Delivery.TICK.toNanos();
+
+  final PaidPort port;
+  final PortLoop loop;
+  final Delivery delivery;
+  final Set<PaidSocket> members = new LinkedHashSet<>();
+
+  private final Processor processor;
+  private final PortRules.Entrance<PaidSocket> lobby;
+  private boolean isWoken;
+  private boolean hasAlarm;
+  private long tickAtNanos;
+  private double owedDismissals;
+
+  PaidShard(PaidPort port, PortLimits limits) {
+    this.port = port;
+    this.processor = port.processor;
+    this.loop = new PortLoop(processor, port.process::hasEnded);
+    this.delivery =
+        new Delivery(
+            new PaidTopics(port.process, port.scores),
+            port.process::standing,
+            limits.tailsBytes() / processor.scale,
+            limits.replayBytes() / processor.scale,
+            this::wake,
+            nowNanos());
+    this.lobby =
+        new PortRules.Entrance<>(
+            TLS_STARTS_AT_A_TIME, PaidSocket::start, PaidSocket::hangUp, nowNanos());
+    this.tickAtNanos = processor.time.nowNanos();
+    loop.schedule(0, this::tick);
+  }
+
+  long nowNanos() {
+    return port.process.nowNanos();
+  }
+
+  int viewers() {
+    return members.size();
+  }
+
+  void adopt(PaidSocket socket) {
+    loop.execute(() -> lobby.add(socket, nowNanos()));
+    wake();
+  }
+
+  void dismiss(int count, Scoreboard.Count reason) {
+    for (var member : members.stream().limit(count).toList()) {
+      port.scores.add(reason, 1);
+      member.hangUp();
+    }
+  }
+
+  private void wake() {
+    if (!isWoken) loop.execute(this::work);
+    isWoken = true;
+  }
+
+  private void tick() {
+    tickAtNanos += TICK_NANOS;
+    loop.schedule(tickAtNanos - processor.time.nowNanos(), this::tick);
+    int scale = processor.scale;
+    delivery.setLinger(
+        port.rules.lingerNanos(delivery.takeLiveTurns() * scale, nowNanos()),
+        PortRules.WRITE_NANOS * scale);
+    double asked = port.process.replica.dismissalsPerSecond() * (TICK_NANOS / 1e9);
+    owedDismissals += Math.min(asked / port.shards.size() / scale, 1.0 * viewers() / DISMISS_ONE_IN);
+    dismiss((int) owedDismissals, Scoreboard.Count.SHED);
+    owedDismissals %= 1;
+    wake();
+  }
+
+  private void work() {
+    isWoken = false;
+    boolean hasMore = delivery.work(nowNanos());
+    boolean haveSomeToStart = lobby.work(loop.isBehind(), nowNanos());
+    // Other threads may wake it while it pays. It then goes on without a look at its sockets.
+    processor.afterPaying(() -> planNext(hasMore || haveSomeToStart));
+  }
+
+  private void planNext(boolean hasMore) {
+    if (hasMore && !isWoken) {
+      isWoken = true;
+      loop.schedule(0, this::work);
+    } else if (delivery.isLingering() && !hasAlarm) {
+      hasAlarm = true;
+      loop.schedule(
+          NAP_NANOS,
+          () -> {
+            hasAlarm = false;
+            wake();
+          });
+    }
+  }
+}
