@@ -99,7 +99,6 @@ public final class Author {
           world.time.after(0, () -> answer.accept(outcomes));
         };
     process.takePublish(
-        drafts.size(),
         () -> {
           drafts.forEach(world.judge::asked);
           process.publish(request, process.nowNanos(), judged);

@@ -1,11 +1,12 @@
 package lantern.sim;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import lantern.base.log.Lane;
 import lantern.base.peer.Service;
 import lantern.sim.cost.PaidLoop;
-import lantern.sim.cost.PaidThread;
 import lantern.sim.cost.Price;
 import lantern.sim.cost.Processor;
 
@@ -17,8 +18,8 @@ final class PaidThreads {
 
   private final Instance process;
   private final Processor processor;
-  private final PaidThread publishers;
-  private long eventsPaidFor;
+  private final Map<Lane, Long> eventsPaidFor = new HashMap<>();
+  private final Map<Lane, Long> eventsInLastRound = new HashMap<>();
 
   PaidThreads(Instance process) {
     this.process = process;
@@ -26,7 +27,6 @@ final class PaidThreads {
     core = loop("core", Price.CORE_TURN, process::paidTurn);
     upstream = linkLoop("upstream", nowNanos -> process.upstream().turn(nowNanos));
     slices = linkLoop("slices", nowNanos -> process.endpoint(Service.GATEWAY).turn(nowNanos));
-    publishers = processor.newThread("publishers");
     processor.setStopped(false); // The last process may have died in a pause.
   }
 
@@ -38,27 +38,31 @@ final class PaidThreads {
   void receive(Service service, boolean hasDialled, List<byte[]> frames, Runnable read) {
     Runnable paidRead =
         () -> {
-          processor.chargeRead(frames.stream().mapToLong(frame -> frame.length).sum());
+          processor.chargeRead(frames.size(), frames.stream().mapToLong(frame -> frame.length).sum());
           read.run();
         };
     if (service == Service.GATEWAY) input(hasDialled ? upstream : slices, paidRead);
     else process.read(paidRead);
   }
 
-  void takePublish(int events, Runnable publish) {
-    publishers.post(
-        whileAlive(
-            () -> {
-              processor.charge(Price.PUBLISH_EVENT, events);
-              publish.run();
-            }));
+  /** Only the core counts the events that were applied, so each round pays for the last. */
+  void chargeTask(String worker) {
+    processor.charge(Price.WORKER_TASK, 1);
+    if (worker.equals("apply")) process.lanes.forEach(this::chargeApplied);
+    if (worker.equals("append")) process.lanes.forEach(this::chargeNumbered);
   }
 
-  /** Only the core counts the events that were applied, so each round pays for the last. */
-  void chargeApplied() {
-    long events = process.lanes.stream().mapToLong(Lane::eventsApplied).sum();
-    processor.charge(Price.APPLY_EVENT, Math.max(0, events - eventsPaidFor));
-    eventsPaidFor = events;
+  private void chargeApplied(Lane lane) {
+    long events = lane.eventsApplied() - eventsPaidFor.getOrDefault(lane, 0L);
+    if (events <= 0) return;
+    processor.charge(Price.APPLY_EVENT, events);
+    eventsPaidFor.put(lane, lane.eventsApplied());
+    eventsInLastRound.put(lane, events);
+  }
+
+  private void chargeNumbered(Lane lane) {
+    if (lane.index().preparing().isPresent() && eventsInLastRound.remove(lane) instanceof Long events)
+      processor.charge(Price.NUMBER_EVENT, events);
   }
 
   private PaidLoop linkLoop(String name, LongUnaryOperator turn) {

@@ -89,6 +89,7 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
     private final DiskDuties duties = new DiskDuties(machine.region);
     private Coroutine task;
     private int accesses;
+    private final String name;
     private final boolean isLoader;
     private final boolean isApplier;
 
@@ -96,6 +97,7 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
     private final PaidThread paid;
 
     Stepped(String name) {
+      this.name = name;
       this.isLoader = name.equals("disk-loader");
       this.isApplier = name.equals("apply");
       this.paid = process.paid == null ? null : machine.processor.newThread(name);
@@ -136,8 +138,7 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
 
     private void run(Runnable next) {
       accesses = 0;
-      charge(Price.WORKER_TASK);
-      if (isApplier && paid != null) process.paid.chargeApplied();
+      if (paid != null) process.paid.chargeTask(name);
       next.run();
       if (accesses == 0 || (machine.accessNanos == 0 && !machine.isDiskHung())) startNext();
       else afterTheDisk(accesses * machine.accessNanos, this::startNext);

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
@@ -26,28 +27,54 @@ final class Backends {
 
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
 
+  private interface Way {
+    void publish(List<Draft> drafts, Consumer<List<Outcome>> answer);
+  }
+
   private final World world;
-  private final Supplier<List<Machine>> doors;
+  private final Way way;
   private final Scoreboard scores;
-  private final byte[] ballast;
-  private final List<Topic> ballastTopics;
   private long serial;
   private int unanswered;
   private boolean isStopped;
 
-  /**
-   * @param weight a door bounds its bytes in flight, so each event brings those of so many. The
-   *     extra bytes are zeros for a topic of the same lane, and cost the simulator little
-   */
-  Backends(World world, Supplier<List<Machine>> doors, int weight, Scoreboard scores) {
+  private Backends(World world, Way way, Scoreboard scores) {
     this.world = world;
-    this.doors = doors;
+    this.way = way;
     this.scores = scores;
-    this.ballast = new byte[(weight - 1) * EVENT_BYTES];
-    this.ballastTopics =
-        world.topology.lanes(doors.get().getFirst().region).stream()
+  }
+
+  /** To a home whose work is free. */
+  static Backends straightTo(Machine replica, Scoreboard scores) {
+    var world = replica.world;
+    return new Backends(
+        world, (drafts, answer) -> world.author.publish(replica, drafts, answer), scores);
+  }
+
+  /**
+   * Doors and leaders bound their work in bytes, so each event brings the bytes of all that it
+   * stands for. That ballast is zeros for a topic of the same lane, and costs the simulator little.
+   */
+  static Backends throughDoors(PaidRegion region) {
+    var world = region.world;
+    var topics =
+        world.topology.lanes(region.hosts.getFirst().region).stream()
             .map(lane -> Catalogue.unreadTopicOf(lane, world.topology))
             .toList();
+    int overheadBytes = unkeyed(topics.getFirst(), new byte[0]).sizeBytes();
+    byte[] zeros = new byte[(region.scale - 1) * (EVENT_BYTES + overheadBytes) - overheadBytes];
+    Way way =
+        (drafts, answer) -> {
+          var request = new ArrayList<>(drafts);
+          for (var draft : drafts)
+            request.add(unkeyed(topics.get(draft.topic().lane(world.topology).number()), zeros));
+          region.balancer.anyDoor().publish(request, answer);
+        };
+    return new Backends(world, way, region.scores);
+  }
+
+  private static Draft unkeyed(Topic topic, byte[] data) {
+    return new Draft(topic, data, null, OptionalLong.empty());
   }
 
   static long publishedAtNanos(byte[] data) {
@@ -82,19 +109,10 @@ final class Backends {
     return new Draft(topic, data.array(), key, OptionalLong.empty());
   }
 
-  private Draft ballastFor(Draft draft) {
-    var topic = ballastTopics.get(draft.topic().lane(world.topology).number());
-    return new Draft(topic, ballast, null, OptionalLong.empty());
-  }
-
   private void send(List<Draft> drafts) {
     if (drafts.isEmpty()) return;
     unanswered++;
-    world.author.publish(
-        world.any(doors.get()),
-        drafts,
-        ballast.length == 0 ? List.of() : drafts.stream().map(this::ballastFor).toList(),
-        outcomes -> take(drafts, outcomes));
+    way.publish(drafts, outcomes -> take(drafts, outcomes));
   }
 
   private void take(List<Draft> drafts, List<Outcome> outcomes) {
@@ -102,10 +120,8 @@ final class Backends {
     for (int i = 0; i < drafts.size(); i++) {
       var draft = drafts.get(i);
       switch (outcomes.get(i)) {
-        case Outcome.Stored _ -> {
-          if (ballast.length > 0)
+        case Outcome.Stored _ ->
             scores.acknowledged(world.time.nowNanos() - publishedAtNanos(draft.data()));
-        }
         case Outcome.Refused why when why != Outcome.Refused.HOME_UNREACHABLE ->
             scores.add(Scoreboard.Count.REFUSED, 1);
         default -> again.add(attempt(draft.topic(), draft.key(), publishedAtNanos(draft.data())));

@@ -65,7 +65,8 @@ final class Catalogue {
     return ranked.get((int) (ranked.size() * Math.pow(world.random.nextDouble(), 1 / (1 - SKEW))));
   }
 
-  private static Topic topic(Region home, String project, int number) {
-    return Topic.parse(home + "/" + project + "/" + number).orElseThrow();
+  /** All are in one project, or a door would spare the light ones and refuse only ballast. */
+  private static Topic topic(Region home, String kind, int number) {
+    return Topic.parse(home + "/project/" + kind + number).orElseThrow();
   }
 }

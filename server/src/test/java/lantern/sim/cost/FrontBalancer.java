@@ -35,9 +35,13 @@ final class FrontBalancer {
   }
 
   /** With none ready, any is worth a try. */
-  List<Machine> ready() {
+  private List<Machine> ready() {
     var ready = hosts.stream().filter(it -> failures[it.number] < FAILURES_TO_SKIP).toList();
     return ready.isEmpty() ? hosts : ready;
+  }
+
+  PaidDoor anyDoor() {
+    return ports[world.any(ready()).number].door;
   }
 
   /** The emptier of two that are drawn, avoiding the one that the viewer has just left. */

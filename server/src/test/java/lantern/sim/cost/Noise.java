@@ -14,7 +14,8 @@ public enum Noise {
   HALF(RegionShape.SIXTEEN, 8, false),
   WANDER(RegionShape.SIXTEEN, 4, true),
 
-  // The victims are stopped again and again, as real processes on one machine can be.
+  // The victims are stopped again and again, which leaves them far less.
+  QUARTER_STOPPED(RegionShape.SIXTEEN, 4, false, 0.85, 0.85, 0.85, 0.85),
   EIGHT_QUARTER(RegionShape.EIGHT, 2, false, 0.75, 0.75),
   EIGHT_HALF(RegionShape.EIGHT, 4, false, 0.75, 0.75, 0.6, 0.6),
   EIGHT_WANDER(RegionShape.EIGHT, 2, true, 0.7, 0.7);

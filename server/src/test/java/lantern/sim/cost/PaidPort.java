@@ -18,6 +18,7 @@ final class PaidPort {
   final Processor processor;
   final PortRules rules;
   final Scoreboard scores;
+  final PaidDoor door;
   final List<PaidShard> shards = new ArrayList<>();
 
   private int dealt;
@@ -30,6 +31,7 @@ final class PaidPort {
     this.rules = new PortRules(processor.cores(), processor::usedNanos, process.nowNanos());
     var plan = HeapPlan.ofReplica(process.host.world.heapBytes, processor.cores());
     var limits = PortLimits.of(plan, Long.MAX_VALUE, true);
+    this.door = new PaidDoor(process, limits.publishBytes());
     for (int i = 0; i < limits.shards(); i++) shards.add(new PaidShard(this, limits));
     process.replica.watchViewers(
         () -> shards.stream().flatMapToLong(it -> it.delivery.mostServedAsOfNanos().stream()).min());

@@ -128,8 +128,8 @@ final class PaidRegion {
     double perRequest = perSecond * gapNanos / SECONDS.toNanos(1);
     backends.add(
         isOwn
-            ? new Backends(world, balancer::ready, scale, scores)
-            : new Backends(world, () -> world.in(home), 1, scores));
+            ? Backends.throughDoors(this)
+            : Backends.straightTo(world.in(home).getFirst(), scores));
     backends.getLast().repeat(gapNanos, () -> catalogue.drawEvents(home, perRequest));
   }
 

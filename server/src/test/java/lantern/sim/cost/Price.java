@@ -10,8 +10,10 @@ package lantern.sim.cost;
 public enum Price {
   /** Calm: 103 in sleeping and waking, for some 5,000 wake-ups. */
   WAKE_UP(20, false),
-  /** Calm: 182 of the core thread's that are neither sockets nor wake-ups, for 1,380 turns. */
-  CORE_TURN(130, false),
+  /** Calm: 153 of the core thread's that no socket, frame or wake-up takes, for 1,380 turns. */
+  CORE_TURN(110, false),
+  /** A leader of 40 that took 15,000 more acknowledgements a second used 150 more. */
+  PEER_FRAME(10, false),
   /** Calm: the same for the thread that serves slices, 20 for 430 turns. */
   LINK_TURN(50, false),
   /** Calm: the core's 30 in sending and half of its 42 in TLS, for 1,400 writes. */
@@ -28,6 +30,8 @@ public enum Price {
   WORKER_TASK(40, false),
   /** Calm: 72 of the applying thread's, for the 60,000 events of the lanes that a replica keeps. */
   APPLY_EVENT(1.2, true),
+  /** A leader's 25 for 3,750 events, halved since each brings {@linkplain Backends ballast}. */
+  NUMBER_EVENT(3.3, true),
   /** Calm: 45 of the upstream thread's in unpacking and filtering, for some 12,000 events. */
   HAND_EVENT_TO_PORT(3.5, true),
   /** A guess, for one poll or one task that finds nothing to do. */

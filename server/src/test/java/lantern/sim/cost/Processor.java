@@ -112,7 +112,8 @@ public final class Processor {
     afterPaying(leave);
   }
 
-  public void chargeRead(long bytes) {
+  public void chargeRead(int frames, long bytes) {
+    charge(Price.PEER_FRAME, frames);
     charge(Price.PEER_READ, 1);
     charge(Price.PEER_KILOBYTE, bytes / 1000.0);
   }

@@ -38,7 +38,7 @@ final class Scoreboard {
     /** Those too that a viewer missed while it had no connection. */
     final Histogram withMissed = new Histogram(2);
 
-    /** To the acknowledgement, for the region's own home. */
+    /** From publish to acknowledgement. */
     final Histogram acks = new Histogram(2);
 
     final long[] counts = new long[Count.values().length];
