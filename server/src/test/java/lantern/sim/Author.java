@@ -92,7 +92,8 @@ public final class Author {
     Consumer<List<Outcome>> judged =
         outcomes -> {
           Judge.require(
-              answers.isEmpty() && outcomes.size() == request.size(), "each draft is answered once");
+              answers.isEmpty() && outcomes.size() == request.size(),
+              "each draft is answered once");
           answers.add(outcomes);
           for (int i = 0; i < drafts.size(); i++)
             world.judge.answered(drafts.get(i), outcomes.get(i));

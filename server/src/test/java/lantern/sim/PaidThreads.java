@@ -38,7 +38,8 @@ final class PaidThreads {
   void receive(Service service, boolean hasDialled, List<byte[]> frames, Runnable read) {
     Runnable paidRead =
         () -> {
-          processor.chargeRead(frames.size(), frames.stream().mapToLong(frame -> frame.length).sum());
+          processor.chargeRead(
+              frames.size(), frames.stream().mapToLong(frame -> frame.length).sum());
           read.run();
         };
     if (service == Service.GATEWAY) input(hasDialled ? upstream : slices, paidRead);
@@ -55,14 +56,15 @@ final class PaidThreads {
   private void chargeApplied(Lane lane) {
     long events = lane.eventsApplied() - eventsPaidFor.getOrDefault(lane, 0L);
     if (events <= 0) return;
-    processor.charge(Price.APPLY_EVENT, events);
+    processor.charge(Price.APPLY_EVENT, (double) events);
     eventsPaidFor.put(lane, lane.eventsApplied());
     eventsInLastRound.put(lane, events);
   }
 
   private void chargeNumbered(Lane lane) {
-    if (lane.index().preparing().isPresent() && eventsInLastRound.remove(lane) instanceof Long events)
-      processor.charge(Price.NUMBER_EVENT, events);
+    if (lane.index().preparing().isPresent()
+        && eventsInLastRound.remove(lane) instanceof Long events)
+      processor.charge(Price.NUMBER_EVENT, events.doubleValue());
   }
 
   private PaidLoop linkLoop(String name, LongUnaryOperator turn) {

@@ -30,7 +30,7 @@ final class FrontBalancer {
     this.viewers = new int[ports.length];
     for (var host : hosts) {
       ports[host.number] = new PaidPort(host.process, scores);
-      world.time.after(world.random.nextLong(INTERVAL_NANOS), () -> check(host, scores));
+      world.time.after(world.random.nextLong(INTERVAL_NANOS), () -> check(host));
     }
   }
 
@@ -63,11 +63,9 @@ final class FrontBalancer {
     return viewers[host.number];
   }
 
-  private void check(Machine host, Scoreboard scores) {
+  private void check(Machine host) {
     int at = host.number;
-    if (host.isUp() && ports[at].process.hasEnded()) ports[at] = new PaidPort(host.process, scores);
-    failures[at] = host.isUp() && host.process.isReady() ? 0 : failures[at] + 1;
-    world.time.after(
-        failures[at] == 1 ? SECOND_LOOK_NANOS : INTERVAL_NANOS, () -> check(host, scores));
+    failures[at] = host.process.isReady() ? 0 : failures[at] + 1;
+    world.time.after(failures[at] == 1 ? SECOND_LOOK_NANOS : INTERVAL_NANOS, () -> check(host));
   }
 }

@@ -7,9 +7,11 @@ import java.util.Map;
 import lantern.sim.Machine;
 
 /** The scenes: which hosts are starved, and how. */
+@SuppressWarnings("ImmutableEnumChecker")
 public enum Noise {
-  // Busy loops share the victims' cores, as bench/machines starves a real host.
   CALM(RegionShape.SIXTEEN, 0, false),
+
+  // Busy loops share the victims' cores, as bench/machines starves a real host.
   QUARTER(RegionShape.SIXTEEN, 4, false),
   HALF(RegionShape.SIXTEEN, 8, false),
   WANDER(RegionShape.SIXTEEN, 4, true),
@@ -22,7 +24,11 @@ public enum Noise {
 
   static final int WANDERS_AFTER_SECONDS = 9;
 
+  private static final int SECONDS = Integer.getInteger("noiseSeconds", 30);
+
+  /** Real hosts had three, and kept 0.8 core of their 1.07. It takes four to leave that here. */
   private static final int RIVALS_FOR_EACH_CORE = Integer.getInteger("rivals", 4);
+
   private static final long SHORTEST_STOP_NANOS = MILLISECONDS.toNanos(10);
   private static final long LONGEST_STOP_NANOS = MILLISECONDS.toNanos(100);
 
@@ -31,7 +37,6 @@ public enum Noise {
   final boolean wanders;
 
   /** Of each victim's time. With none, they have rivals. */
-  @SuppressWarnings("ImmutableEnumChecker")
   private final double[] stoppedShares;
 
   Noise(RegionShape shape, int victims, boolean wanders, double... stoppedShares) {
@@ -45,9 +50,14 @@ public enum Noise {
     return valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
   }
 
+  /** Throws if any judge finds a promise broken. */
+  public NoiseReport play(int seconds, long seed) {
+    return NoisyRun.play(this, seconds, seed);
+  }
+
   /** Plays the scene, prints its report, and requires calm after the noise. */
   public Map<String, Long> figures(long seed) {
-    var report = NoisyRun.play(this, seed);
+    var report = play(SECONDS, seed);
     System.out.println("seed " + seed + ", " + this + "\n" + report);
     report.requireCalmAround();
     return Map.of("ms of p99 in the worst 5 s", report.worstP99Millis());

@@ -11,12 +11,12 @@ import lantern.sim.cost.Scoreboard.Count;
  * What a scene's noise did. Counts are in real viewers and events, and cover the noise and the 10 s
  * after it. So do the worst times, which are each the p99 of some 5 s.
  *
- * @param wellP99Millis for the viewers of hosts that were not being starved
+ * @param wellP99Millis for the viewers of hosts that had not been starved for 5 s
  * @param missedP99Millis with the events that viewers missed while they had no connection
  * @param afterP99Millis in the 5 s after those 10, with missed events
  * @param calmCores by thread, as the mean of the hosts. The next two are for the noise
  */
-record NoiseReport(
+public record NoiseReport(
     long calmP99Millis,
     long worstP99Millis,
     long wellP99Millis,
@@ -38,11 +38,19 @@ record NoiseReport(
     return count.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
-  static double total(Map<String, Double> cores) {
+  private static double total(Map<String, Double> cores) {
     return cores.values().stream().mapToDouble(it -> it).sum();
   }
 
-  void requireCalmAround() {
+  public double calmCoresInAll() {
+    return total(calmCores);
+  }
+
+  public long refused() {
+    return counts.get(Count.REFUSED);
+  }
+
+  public void requireCalmAround() {
     assertTrue(calmP99Millis < CALM_MILLIS, "it is not calm before the noise");
     assertTrue(afterP99Millis < CALM_MILLIS, "it is not calm 10 s after the noise");
   }

@@ -22,8 +22,11 @@ final class NoisyRun {
   private static final boolean TELLS_SECONDS = Boolean.getBoolean("seconds");
   private static final int WARM_UP_SECONDS = 2;
   private static final int CALM_SECONDS = 5;
-  private static final int NOISE_SECONDS = Integer.getInteger("noiseSeconds", 30);
   private static final int RECOVERY_SECONDS = 10;
+
+  /** A host's viewers count as a well host's again so long after its noise. */
+  private static final Duration RECOVERED_AFTER = Duration.ofSeconds(5);
+
   private static final int LOOKS_A_SECOND = 10;
 
   private final PaidRegion region;
@@ -44,13 +47,12 @@ final class NoisyRun {
     this.scores = region.scores;
   }
 
-  /** Throws if any judge finds a promise broken. */
-  static NoiseReport play(Noise noise, long seed) {
+  static NoiseReport play(Noise noise, int noiseSeconds, long seed) {
     var run = new NoisyRun(new PaidRegion(noise.shape, seed));
-    return Seeds.play(seed, noise, run.world, () -> run.play(noise));
+    return Seeds.play(seed, noise, run.world, () -> run.play(noise, noiseSeconds));
   }
 
-  private NoiseReport play(Noise noise) {
+  private NoiseReport play(Noise noise, int noiseSeconds) {
     region.start();
     run(WARM_UP_SECONDS);
     int calmFrom = scores.second();
@@ -58,8 +60,10 @@ final class NoisyRun {
     measure(CALM_SECONDS, region.hosts, calmCores, 1);
     int from = scores.second();
     leadMoves = 0;
-    starve(noise);
-    run(RECOVERY_SECONDS);
+    if (noise.victims > 0) {
+      starve(noise, noiseSeconds);
+      run(RECOVERY_SECONDS);
+    }
     int until = scores.second();
     run(CALM_SECONDS);
     var counts = new EnumMap<Count, Long>(Count.class);
@@ -86,22 +90,23 @@ final class NoisyRun {
     return report;
   }
 
-  private void starve(Noise noise) {
+  private void starve(Noise noise, int noiseSeconds) {
     var order = new ArrayList<>(region.inFours);
-    int spellSeconds = noise.wanders ? Noise.WANDERS_AFTER_SECONDS : NOISE_SECONDS;
-    for (int left = NOISE_SECONDS; left > 0; left -= spellSeconds) {
+    int spellSeconds = noise.wanders ? Noise.WANDERS_AFTER_SECONDS : noiseSeconds;
+    for (int left = noiseSeconds; left > 0; left -= spellSeconds) {
       var victims = List.copyOf(order.subList(0, noise.victims));
       starved.addAll(victims);
-      scores.troubled.clear();
       victims.forEach(it -> scores.troubled.set(it.number));
       var ends = victims.stream().map(it -> noise.begin(it, victims.indexOf(it))).toList();
       var well = region.hosts.stream().filter(it -> !victims.contains(it)).toList();
       int seconds = Math.min(left, spellSeconds);
-      double weight = (double) seconds / NOISE_SECONDS;
+      double weight = (double) seconds / noiseSeconds;
       addCores(well, wellCores, -weight / seconds);
       measure(seconds, victims, starvedCores, weight);
       addCores(well, wellCores, weight / seconds);
       ends.forEach(Runnable::run);
+      world.time.after(
+          RECOVERED_AFTER.toNanos(), () -> victims.forEach(it -> scores.troubled.clear(it.number)));
       Collections.rotate(order, -noise.victims);
     }
   }
@@ -152,7 +157,10 @@ final class NoisyRun {
       long sum = region.scale * scores.sum(count, second, second + 1);
       if (sum > 0) line.append(", %d %s".formatted(sum, NoiseReport.nameOf(count)));
     }
-    return line + region.hosts.stream().map(this::describe).collect(Collectors.joining(" ", "\n      ", ""));
+    return line
+        + region.hosts.stream()
+            .map(this::describe)
+            .collect(Collectors.joining(" ", "\n      ", ""));
   }
 
   /** Its thousands of viewers. It may be starved (*), a leader (L), sick (S) or unready (U). */

@@ -34,7 +34,8 @@ final class PaidPort {
     this.door = new PaidDoor(process, limits.publishBytes());
     for (int i = 0; i < limits.shards(); i++) shards.add(new PaidShard(this, limits));
     process.replica.watchViewers(
-        () -> shards.stream().flatMapToLong(it -> it.delivery.mostServedAsOfNanos().stream()).min());
+        () ->
+            shards.stream().flatMapToLong(it -> it.delivery.mostServedAsOfNanos().stream()).min());
     process.replica.countViewers(this::realViewers);
     spread();
   }

@@ -50,7 +50,8 @@ final class PaidRegion {
   PaidRegion(RegionShape shape, long seed) {
     this.shape = shape;
     this.scale = shape.scale();
-    world = new World(Settings.of(shape.replicas(), 1, 1).withLanes(LANES).with(shape.layout()), seed);
+    world =
+        new World(Settings.of(shape.replicas(), 1, 1).withLanes(LANES).with(shape.layout()), seed);
     world.heapBytes = shape.heapBytes();
     hosts = world.in(0);
     scores = new Scoreboard(world.time);
@@ -113,7 +114,8 @@ final class PaidRegion {
   private void equip(Machine host) {
     host.processor = new Processor(world.time, shape.cores(), scale);
     host.processor.isFree = true;
-    host.sliceRoom = new Host.SliceRoom(shape.topics(), shape.topics(), PAGE_BYTES / scale, shape.topics());
+    host.sliceRoom =
+        new Host.SliceRoom(shape.topics(), shape.topics(), PAGE_BYTES / scale, shape.topics());
     host.syncNanos = MICROSECONDS.toNanos(1500);
   }
 

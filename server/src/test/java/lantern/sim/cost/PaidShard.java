@@ -82,7 +82,8 @@ final class PaidShard {
         port.rules.lingerNanos(delivery.takeLiveTurns() * scale, nowNanos()),
         PortRules.WRITE_NANOS * scale);
     double asked = port.process.replica.dismissalsPerSecond() * (TICK_NANOS / 1e9);
-    owedDismissals += Math.min(asked / port.shards.size() / scale, 1.0 * viewers() / DISMISS_ONE_IN);
+    owedDismissals +=
+        Math.min(asked / port.shards.size() / scale, 1.0 * viewers() / DISMISS_ONE_IN);
     dismiss((int) owedDismissals, Scoreboard.Count.SHED);
     owedDismissals %= 1;
     wake();

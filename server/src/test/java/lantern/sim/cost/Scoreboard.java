@@ -32,7 +32,7 @@ final class Scoreboard {
     /** Events that were published while their viewer was connected, as the generator times. */
     final Histogram live = new Histogram(2);
 
-    /** Those of them on hosts that the noise has not yet touched. */
+    /** Those of them on hosts that are not {@link #troubled}. */
     final Histogram onWellHosts = new Histogram(2);
 
     /** Those too that a viewer missed while it had no connection. */
@@ -46,7 +46,7 @@ final class Scoreboard {
 
   private static final int WINDOW_SECONDS = 5;
 
-  /** By the numbers of hosts. */
+  /** The numbers of the hosts that are being starved, or just were. */
   final BitSet troubled = new BitSet();
 
   private final Timeline time;
