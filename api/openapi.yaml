@@ -179,7 +179,11 @@ paths:
           content: { text/javascript: { schema: { type: string } } }
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer, bearerFormat: JWT }
+    token:
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+      description: It needs `exp` and a `lantern` claim. With a `sub` or `jti`, it also needs `iat`.
     tokenInUrl: { type: apiKey, in: query, name: access_token }
   parameters:
     Topic: { name: topic, in: query, required: true, schema: { $ref: schemas.yaml#/$defs/Topic } }

@@ -13,12 +13,14 @@ import WebSocket from 'ws';
 const [keyFile, mode, ...numbers] = process.argv.slice(2);
 const [port, count, rooms, startS] = numbers.map(Number);
 const secret = readFileSync(keyFile, 'utf8').trimEnd();
+/** Before every revocation. A cluster that runs with `--form` voids no token by its date. */
+const ISSUED_AT = 1;
 const CONNECTIONS = 32;
 const PIPELINED = 16;
 const STATE_EVERY_MS = 10_000;
 
 function sign(lantern, claims) {
-  const body = [{ alg: 'HS256' }, { exp: 4e9, lantern, ...claims }]
+  const body = [{ alg: 'HS256' }, { iat: ISSUED_AT, exp: 4e9, lantern, ...claims }]
     .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))
     .join('.');
   return `${body}.${createHmac('sha256', secret).update(body).digest('base64url')}`;

@@ -61,4 +61,4 @@ There is none. A cluster that is formed again on empty disks has the same config
 | Refuse such tokens once anything has been revoked | Not built. The rebuilt cluster has forgotten that too |
 | A setting that requires `iat` | Not built. Whoever would turn it on already issues an `iat`, and gains nothing |
 
-So [it is left to the operator](../docs/left-to-you.md#give-revocable-tokens-an-iat), and `lantern form` says so. `RevokingTest` plays both formations.
+So it was left to the operator, [until level 4](undated-tokens.md), and `lantern form` says so. `RevokingTest` plays both formations.

@@ -90,8 +90,12 @@ export function docsExample(page: string, name: string): string {
   return code;
 }
 
+/** One with a `sub` or `jti` is issued now, unless the claims say otherwise. */
 export function signToken(secret: string, lifeSeconds: number, claims: object): string {
-  const body = [{ alg: 'HS256' }, { exp: Math.ceil(Date.now() / 1000) + lifeSeconds, ...claims }]
+  const { sub, jti } = claims as { sub?: unknown; jti?: unknown };
+  const now = Date.now() / 1000;
+  const iat = (sub ?? jti) === undefined ? undefined : Math.floor(now);
+  const body = [{ alg: 'HS256' }, { iat, exp: Math.ceil(now) + lifeSeconds, ...claims }]
     .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))
     .join('.');
   return `${body}.${createHmac('sha256', secret).update(body).digest('base64url')}`;

@@ -29,10 +29,10 @@ test('forming succeeds, though it voids the token of the command', async (t) => 
   equal(await form(), 0);
 });
 
-test('a token that has just been issued can apply a config to a home that is down', async (t) => {
+test('only a token with no name can apply a config to a home that is down', async (t) => {
   const { machines, secret, config } = await oneMachineWithAuth(t);
-  const ask = (path: string, body?: object) => {
-    const claims = { sub: 'op', iat: Math.floor(Date.now() / 1000), lantern: { admin: true } };
+  const ask = (sub: string | undefined, path: string, body?: object) => {
+    const claims = { sub, lantern: { admin: true } };
     const authorization = `Bearer ${signToken(secret, 3600, claims)}`;
     return fetch(`http://${config.regions.lisbon[0].admin}/v1/${path}`, {
       headers: { authorization, 'content-type': 'application/json' },
@@ -40,10 +40,12 @@ test('a token that has just been issued can apply a config to a home that is dow
     });
   };
   await machines.start('lisbon-1');
-  await until('the order is taken', async () => {
-    const { config_id } = await (await ask('state')).json();
-    return (await ask('config', { apply: config_id })).status === 202;
-  });
+  await until('a named token sees the state', async () => (await ask('op', 'state')).ok);
+  const order = { apply: (await (await ask('op', 'state')).json()).config_id };
+  const refused = await ask('op', 'config', order);
+  equal(refused.status, 409);
+  match(await refused.text(), /give a token with no sub and no jti/);
+  equal((await ask(undefined, 'config', order)).status, 202);
 });
 
 test('the only home revives no revoked token when it is rebuilt', async (t) => {

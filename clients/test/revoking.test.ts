@@ -165,6 +165,33 @@ test('the commands date a token that has only a jti, and round `before` up', asy
   await until('it is out', async () => `${await readAndWrite(address, token)}` === '401,401,401');
 });
 
+test('every port refuses a token that has a name and no date, and names the cure', async (t) => {
+  const cure = /a token with a sub or jti needs an iat/;
+  const now = Date.now();
+  for (const claims of [
+    { sub: 'undated', iat: undefined },
+    { jti: 'undated', iat: undefined },
+    { sub: 'undated', iat: now },
+    { jti: 'undated', iat: now / 1000 + 3600 },
+  ]) {
+    const token = tokenOf(cluster, { ...ALL, admin: true }, claims);
+    const headers = { authorization: `Bearer ${token}` };
+    for (const { client, admin } of cluster.replicas) {
+      equal(`${await readAndWrite(client, token)}`, '401,401,401');
+      for (const url of [`${client}/v1/history?topic=${TOPIC}`, `${admin}/v1/state`]) {
+        const answer = await fetch(url, { headers });
+        equal(answer.status, 401);
+        match(await answer.text(), cure);
+      }
+      const socket = new RawSocket(t, client, token, { type: 'subscribe', topic: TOPIC });
+      await until('its socket is closed', () => socket.closedWith);
+      match(socket.closedWith ?? '', new RegExp(`^4401 ${cure.source}`));
+    }
+  }
+  const nameless = tokenOf(cluster, ALL, { iat: undefined });
+  equal(`${await readAndWrite(cluster.addresses('lisbon')[0] as string, nameless)}`, '200,200,200');
+});
+
 test('the admin ports refuse a revoked token', async () => {
   const headers = { authorization: `Bearer ${tokenOf(cluster, { admin: true }, { sub: 'op' })}` };
   const allAnswer = (status: number) => async () => {

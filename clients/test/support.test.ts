@@ -32,7 +32,7 @@ after(() => cluster.stop());
 
 const at = (id: string) =>
   cluster.replicas.find((one) => one.id === id) ?? { client: '', admin: '' };
-const user = (sub: string, lantern: object) => tokenOf(cluster, lantern, { sub, iat: undefined });
+const user = (sub: string, lantern: object) => tokenOf(cluster, lantern, { sub });
 const subscribe = (topic: string, cursor?: string) => ({ type: 'subscribe', topic, cursor });
 
 const publish = (body: object | string, token = backend) =>
@@ -132,7 +132,7 @@ test('a support engineer finds out in the console why a user missed an edit', as
   await until('she has the first edit', () => first.all('event').length);
   first.send({
     type: 'auth',
-    token: tokenOf(cluster, grant, { sub: 'alice', iat: undefined, exp: Date.now() / 1000 + 1 }),
+    token: tokenOf(cluster, grant, { sub: 'alice', exp: Date.now() / 1000 + 1 }),
   });
   await until('her token has run out', () => first.closedWith);
   await store({ topic, data: { card: 7, column: 'done' } });

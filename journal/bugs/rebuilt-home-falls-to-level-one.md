@@ -1,7 +1,5 @@
 # A home that is rebuilt while the other regions are down falls to the first feature level
 
-This bug is open.
-
 **Found by** a model that was following the operator's guides on real processes. It showed in 2 runs of 2.
 
 **Steps.**
@@ -13,6 +11,6 @@ This bug is open.
 
 **Cause.** Empty folders start at the first level. `Upgrade.rise` needs the word of every listed replica, or of one that has already risen, and `lantern upgrade finish` gives no order while a replica is silent.
 
-**Not built.** The home cannot know that the silent regions do not run an older release. An operator would have to say so, perhaps with the order to form.
+**Fix.** [Every process has level 3 from its start](../oldest-level.md), so all four work. Such a home still reaches level 4 only once it hears another region.
 
-**Test.** `RebuiltLevelTest`, with a marked case and its control.
+**Test.** `RebuiltLevelTest`.

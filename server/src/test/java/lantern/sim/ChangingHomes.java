@@ -49,6 +49,7 @@ final class ChangingHomes {
 
   private void play() {
     revoker.hasLastingHome = true;
+    if (world.random.nextBoolean()) revoker.stayAtLevelThree();
     revoker.recentBytes = world.random.nextBoolean() ? 200 : 1 << 20;
     world.orders.keepGiving();
     homes.subList(0, 2).forEach(world::addGateway);

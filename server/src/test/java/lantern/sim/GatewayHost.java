@@ -7,6 +7,7 @@ import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.UndatedTokens;
 import lantern.base.config.Config;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
@@ -121,6 +122,11 @@ public final class GatewayHost extends Host {
     @Override
     public SealDesk seals() {
       return upstream.seals();
+    }
+
+    @Override
+    UndatedTokens undatedTokens() {
+      return upstream.undatedTokens();
     }
 
     @Override

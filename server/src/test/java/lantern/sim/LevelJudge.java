@@ -40,6 +40,11 @@ final class LevelJudge implements Watcher {
     }
   }
 
+  boolean hasReached(FeatureLevel level) {
+    return !inForce.isBelow(level)
+        || started.values().stream().anyMatch(it -> it.replica.levels().allows(level));
+  }
+
   private void noteFloor(Instance process) {
     floors.merge(process.machine.id, process.disk.floor().floor(), FeatureLevel::max);
   }

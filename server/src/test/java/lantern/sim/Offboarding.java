@@ -86,6 +86,8 @@ public final class Offboarding {
     var revoker = new Revoker(world);
     revoker.recentBytes = world.random.nextBoolean() ? 200 : 1 << 20;
     revoker.forgottenSecond = 2;
+    boolean isUpgraded = world.random.nextBoolean();
+    if (isUpgraded) revoker.stayAtLevelThree();
     for (int user = 0; user < 3; user++) revoker.hold(token("u" + user, null, 1), world.hosts());
     var nemesis = new Nemesis(world);
     var storms = new Storms(world);
@@ -112,6 +114,14 @@ public final class Offboarding {
     nemesis.outlastOneFault();
     storms.finish();
     world.settle();
+    revoker.requireSettled();
+    if (isUpgraded) {
+      revoker.upgrade(Duration.ofSeconds(5));
+      revoker.finishUpgrade();
+    }
+    world.runUntil(
+        "every undated token is out",
+        () -> revoker.holders.stream().allMatch(it -> it.isOut() || !it.id.isUndated()));
     revoker.requireSettled();
   }
 }

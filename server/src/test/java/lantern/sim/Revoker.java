@@ -15,6 +15,8 @@ import java.util.function.UnaryOperator;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
+import lantern.base.cluster.FeatureLevel;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
 import lantern.base.meter.RevocationMeters;
@@ -53,6 +55,7 @@ public final class Revoker {
   /** Some home always has every revocation, so no other may revive a token. */
   boolean hasLastingHome;
 
+  private boolean hasRunOlderRelease;
   private final World world;
   private final Map<Program, Port> ports = new HashMap<>();
   private final List<Revocation> asked = new ArrayList<>();
@@ -78,6 +81,47 @@ public final class Revoker {
     for (var machine : world.machines) {
       if (machine.isUp() && !predatesRegisters) machine.process.replica.copyRevocations();
     }
+  }
+
+  /** The cluster runs 0.7.0, which takes undated tokens. Call it before any home has formed. */
+  public void stayAtLevelThree() {
+    hasRunOlderRelease = true;
+    run(new Levels.Release(FeatureLevel.OLDEST, Levels.Release.THIS.trial()));
+  }
+
+  /** Restarts the replicas on this release. */
+  public void upgrade(Duration trial) {
+    run(new Levels.Release(FeatureLevel.NEWEST, trial));
+    world.settle();
+  }
+
+  private void run(Levels.Release release) {
+    for (var machine : world.machines) {
+      machine.release = release;
+      if (machine.isUp()) machine.kill().start();
+    }
+  }
+
+  public void finishUpgrade() {
+    world.runUntil(
+        "the level rises",
+        () -> {
+          var running =
+              world.machines.stream().filter(Machine::isUp).map(it -> it.process).toList();
+          running.forEach(it -> it.replica.finishUpgrade(it.nowNanos()));
+          return running.stream().allMatch(Revoker::isAtLevelFour);
+        });
+  }
+
+  private static boolean isAtLevelFour(Program process) {
+    return process instanceof Instance it && it.replica.levels().allows(FeatureLevel.RELEASE_0_8);
+  }
+
+  /** That process takes a new request with the token. */
+  void admitted(Program process, TokenId id) {
+    Judge.require(
+        !id.isUndated() || (hasRunOlderRelease && !isAtLevelFour(process)),
+        "no undated token is taken in a new cluster, or at feature level 4");
   }
 
   public TokenHolder hold(TokenId id, List<? extends Host> hosts) {
@@ -228,7 +272,9 @@ public final class Revoker {
 
   void refused(TokenId id) {
     Judge.require(
-        (id.issuedAtSeconds() > 0 && id.issuedAtSeconds() < forgottenSecond)
+        (id.isUndated()
+                ? world.levels.hasReached(FeatureLevel.RELEASE_0_8)
+                : id.issuedAtSeconds() < forgottenSecond)
             || asked.stream().anyMatch(it -> voids(it, id)),
         "only a revoked token is refused as revoked");
     world.count("revoked tokens refused");
@@ -245,6 +291,7 @@ public final class Revoker {
               if (refusesPages) answer.accept(List.of(Outcome.Refused.OVERLOADED));
               else publisherOf(process).publish(drafts, askedAtNanos, answer);
             },
+            process.undatedTokens(),
             () -> world.time.nowNanos() / 1_000_000 + wallAheadMillis,
             recentBytes,
             meters,

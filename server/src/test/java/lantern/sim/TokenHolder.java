@@ -25,6 +25,9 @@ public final class TokenHolder implements Outlet {
 
   public int refusals;
 
+  /** If not, it only keeps a socket open. */
+  public boolean makesRequests = true;
+
   /** Subscriptions that were ended, though its connection was not. */
   public int interruptions;
 
@@ -88,7 +91,7 @@ public final class TokenHolder implements Outlet {
     if (process != null && process.hasEnded()) disconnect();
     var next = world.any(hosts).running();
     if (next == null || next.isPaused() || !next.isReady()) return;
-    request(next);
+    if (makesRequests) request(next);
     if (session != null) return;
     process = next;
     session = process.delivery().open(this, process.nowNanos());
@@ -109,9 +112,10 @@ public final class TokenHolder implements Outlet {
         case GOOD -> {
           uses++;
           homesUsed.add(home);
+          revoker.admitted(at, id);
           revoker.served(at, id, home);
         }
-        case REVOKED, TOO_OLD -> revoker.refused(id);
+        case REVOKED, TOO_OLD, UNDATED -> revoker.refused(id);
         case UNKNOWN -> {}
       }
     }

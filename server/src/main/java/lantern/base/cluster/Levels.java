@@ -51,6 +51,7 @@ public final class Levels {
 
   private final Release release;
   private final Folder folder;
+  private final UndatedTokens undatedTokens = new UndatedTokens();
   private volatile FeatureLevel floor;
   private volatile FeatureLevel inForce = FeatureLevel.OLDEST;
   private volatile @Nullable Older older;
@@ -75,6 +76,10 @@ public final class Levels {
 
   public Release release() {
     return release;
+  }
+
+  public UndatedTokens undatedTokens() {
+    return undatedTokens;
   }
 
   public FeatureLevel inForce() {
@@ -120,6 +125,7 @@ public final class Levels {
   /** Takes proof that a level has been every replica's floor. */
   public void enter(FeatureLevel level) {
     raiseFloor(level);
+    if (!level.isBelow(FeatureLevel.RELEASE_0_8)) undatedTokens.learn(UndatedTokens.Rule.REFUSED);
     inForce = inForce.max(level);
   }
 }

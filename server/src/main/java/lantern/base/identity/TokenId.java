@@ -35,6 +35,11 @@ public record TokenId(
     return user != null || token != null;
   }
 
+  /** If its revocation is lost, no date could void it. */
+  public boolean isUndated() {
+    return isRevocable() && issuedAtSeconds == 0;
+  }
+
   public List<RevocationKey> keys() {
     var keys = new ArrayList<RevocationKey>(2);
     if (user != null) keys.add(user);

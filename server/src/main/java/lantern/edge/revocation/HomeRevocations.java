@@ -56,7 +56,6 @@ final class HomeRevocations {
   private final long startedNanos;
   private long openedNanos;
   private long triesFromNanos;
-  private long provenNanos;
   private boolean hadBoundedLag;
 
   /** The process can answer for its topics, though perhaps from an old disk. */
@@ -84,7 +83,6 @@ final class HomeRevocations {
     this.region = region;
     this.all = all;
     this.startedNanos = all.nowNanos();
-    this.provenNanos = startedNanos;
     this.coverage = new HomeCoverage(region, all.topology, all.heads);
     this.lookups = new HomeLookups(region, coverage, all);
     this.missing = new MissingNotices(region, all);
@@ -117,11 +115,6 @@ final class HomeRevocations {
     // Nothing would end a subscription that opened between now and the next tick.
     if (isLost) isReadable = false;
     return isLost;
-  }
-
-  /** When it last had proof that it lacked no revocation, or else when it started. */
-  long provenNanos() {
-    return provenNanos;
   }
 
   boolean hasBeenKnown() {
@@ -224,7 +217,6 @@ final class HomeRevocations {
     isCurrent =
         lagNanos <= Math.min(PROOF_NANOS, nowNanos - startedNanos)
             || (hasEveryNotice && missing.areNoneSince(nowNanos - PROOF_NANOS));
-    if (isCurrent) provenNanos = nowNanos;
     if (hasHealed) triesFromNanos = nowNanos;
     boolean hasHadTime = (ridesOutCuts && wasCutOff) || nowNanos - triesFromNanos > CATCH_UP_NANOS;
     if (isCurrent) isReadable = true;

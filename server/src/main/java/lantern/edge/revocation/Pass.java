@@ -11,6 +11,7 @@ public abstract class Pass {
   List<KeyInUse> keys = List.of();
   final long waitsUntilNanos;
   boolean isOpen;
+  boolean isUndatedConnection;
 
   private final Revocations revocations;
 
@@ -34,11 +35,12 @@ public abstract class Pass {
   }
 
   final boolean isRevoked() {
-    return isNamed() || revocations.isOlderThanEveryHome(id);
+    return isNamed() || revocations.isVoidByDate(id);
   }
 
   /** Only for one that {@link #isRevoked}. */
   final Ruling whyVoid() {
+    if (id.isUndated() && revocations.isVoidByDate(id)) return Ruling.UNDATED;
     return isNamed() ? Ruling.REVOKED : Ruling.TOO_OLD;
   }
 

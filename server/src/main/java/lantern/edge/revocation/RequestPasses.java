@@ -22,9 +22,7 @@ public final class RequestPasses {
     READING,
     WRITING,
     /** Seeing a replica's state, or an order that loses nothing. Its home may be down. */
-    REPAIRING,
-    /** An order that may lose events, to a home that may be down. */
-    FORCING;
+    REPAIRING;
 
     boolean takesALaggingCopy() {
       return this == READING || this == REPAIRING;
@@ -37,11 +35,15 @@ public final class RequestPasses {
     REVOKED,
     /** It is older than every home's history, so its revocation could have been forgotten. */
     TOO_OLD,
+    /** It has a name and no date, and the cluster is at feature level 4. */
+    UNDATED,
     /** The home's revocations cannot be known here yet. */
     UNKNOWN;
 
-    /** What the holder of a token that is revoked or too old is told. */
+    /** What the holder of a token that is void is told. */
     public String cause() {
+      if (this == UNDATED)
+        return "a token with a sub or jti needs an iat: its time of issue in seconds since 1970, at most 5 s ahead";
       return this == TOO_OLD
           ? "the token's iat is from before this cluster was formed or restored; get another"
           : "the token has been revoked; get another";
@@ -87,21 +89,17 @@ public final class RequestPasses {
   public Ruling rule(TokenId id, Region home, Use use) {
     if (!id.isRevocable()) return Ruling.GOOD;
     Kept pass = passOf(id);
-    if (!pass.isRevoked()) return pass.knows(home, use) ? Ruling.GOOD : Ruling.UNKNOWN;
+    if (!pass.isRevoked()) {
+      if (id.isUndated()) revocations.noteUndatedUse();
+      return pass.knows(home, use) ? Ruling.GOOD : Ruling.UNKNOWN;
+    }
     revocations.meters.refused.increment();
     return pass.whyVoid();
   }
 
-  /**
-   * Gives the ruling once it is worth asking for. Before a doubtful token may force, any home that
-   * answers is asked.
-   */
+  /** Gives the ruling once it is worth asking for. */
   public void ruleSoon(TokenId id, Region home, Use use, Consumer<Ruling> then) {
-    if (!fetch(id, () -> ruleSoon(id, home, use, then))) return;
-    var ruling = rule(id, home, use);
-    if (use == Use.FORCING && ruling == Ruling.GOOD && rule(id, home, Use.WRITING) != Ruling.GOOD)
-      revocations.askEveryHome(id, () -> then.accept(rule(id, home, use)));
-    else then.accept(ruling);
+    if (fetch(id, () -> ruleSoon(id, home, use, then))) then.accept(rule(id, home, use));
   }
 
   private Kept passOf(TokenId id) {

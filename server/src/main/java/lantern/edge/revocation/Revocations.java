@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.UndatedTokens;
 import lantern.base.identity.RevocationKey;
 import lantern.base.identity.TokenId;
 import lantern.base.meter.RevocationMeters;
@@ -39,9 +40,6 @@ public final class Revocations {
   /** A home that a process has not come to know in this long may need an operator. */
   private static final long REPAIR_AFTER_NANOS = SECONDS.toNanos(10);
 
-  /** A dismissed operator is issued no new token, so a fresh one is some evidence by itself. */
-  private static final long FRESH_NANOS = SECONDS.toNanos(600);
-
   /** An epoch that is dated further ahead came from a wrong clock, and would void every token. */
   private static final long CLOCKS_DIFFER_SECONDS = 60;
 
@@ -53,12 +51,12 @@ public final class Revocations {
   final RevocationMeters meters;
 
   private final Region own;
+  private final UndatedTokens undated;
   private final LongSupplier wallMillis;
   private final Map<Region, HomeRevocations> homes = new LinkedHashMap<>();
   private final Map<RevocationKey, KeyInUse> inUse = new LinkedHashMap<>();
   private final SequencedSet<Pass> waiting = new LinkedHashSet<>();
   private final Queue<Pass> voided = new ArrayDeque<>();
-  private final List<DirectLookup> direct = new ArrayList<>();
 
   /** Some known home has every revocation of the tokens that were issued from then on. */
   private long rememberedFromSecond = Long.MAX_VALUE;
@@ -69,6 +67,8 @@ public final class Revocations {
   /** That second, once every home is known and says so, and no copy can make it earlier. */
   private long voidBeforeSecond;
 
+  private int undatedConnections;
+  private boolean hasEndedUndated;
   private boolean isStarting = true;
   private long nowNanos;
   private long startedNanos;
@@ -84,6 +84,7 @@ public final class Revocations {
       Topics topics,
       Freshness freshness,
       PublishService publisher,
+      UndatedTokens undated,
       LongSupplier wallMillis,
       long recentBytes,
       RevocationMeters meters,
@@ -91,6 +92,7 @@ public final class Revocations {
       long nowNanos) {
     this.topology = topology;
     this.own = own;
+    this.undated = undated;
     this.freshness = freshness;
     this.wallMillis = wallMillis;
     this.publisher = publisher;
@@ -128,6 +130,11 @@ public final class Revocations {
           }
         };
     open(pass);
+    pass.isUndatedConnection = pass.isOpen && id.isUndated();
+    if (pass.isUndatedConnection) {
+      undatedConnections++;
+      noteUndatedUse();
+    }
     return pass;
   }
 
@@ -146,7 +153,6 @@ public final class Revocations {
     if (nowNanos - tickedNanos >= Delivery.TICK.toNanos() / 2) tick();
     else takeNews();
     homes.forEach(this::reviewBound);
-    direct.removeIf(DirectLookup::endIfDue);
     while (!waiting.isEmpty() && !mustWait(waiting.getFirst())) waiting.removeFirst().judged();
   }
 
@@ -170,8 +176,7 @@ public final class Revocations {
 
   boolean knows(Region region, Pass pass, Use use) {
     if (!(homes.get(region) instanceof HomeRevocations home)) return false;
-    return mayRepair(home, pass.id, use)
-        || (home.isKnownFor(use) && isAnswered(pass, region, home));
+    return mayRepair(use) || (home.isKnownFor(use) && isAnswered(pass, region, home));
   }
 
   /** A renewed token keeps its subscriptions, however far behind their home is. */
@@ -192,11 +197,8 @@ public final class Revocations {
   }
 
   /** A home that is down cannot say whom it has revoked, and stays down until it is repaired. */
-  private boolean mayRepair(HomeRevocations home, TokenId token, Use use) {
-    if (use != Use.REPAIRING && use != Use.FORCING) return false;
-    long freshFromNanos = Math.max(home.provenNanos(), nowNanos - FRESH_NANOS);
-    return nowNanos - startedNanos > REPAIR_AFTER_NANOS
-        && (use == Use.REPAIRING || token.issuedAtSeconds() > secondAt(freshFromNanos));
+  private boolean mayRepair(Use use) {
+    return use == Use.REPAIRING && nowNanos - startedNanos > REPAIR_AFTER_NANOS;
   }
 
   /** A home that has yet to copy the earlier revocations needs one that has them to answer. */
@@ -211,8 +213,12 @@ public final class Revocations {
   }
 
   private boolean vouches(HomeRevocations home, TokenId token) {
+    if (token.isUndated()) {
+      return undated.rule() == UndatedTokens.Rule.TAKEN
+          && (home.remembersFromSecond() == 0 || hasAllThatIsLeft(home));
+    }
     if (token.issuedAtSeconds() >= home.remembersFromSecond()) return true;
-    return hasAllThatIsLeft(home) && !(voidsOlderTokens && token.issuedAtSeconds() > 0);
+    return hasAllThatIsLeft(home) && !voidsOlderTokens;
   }
 
   private boolean hasAllThatIsLeft(HomeRevocations home) {
@@ -226,15 +232,15 @@ public final class Revocations {
     return false;
   }
 
-  /** A token with no {@code iat} never is, or a new cluster could take none. */
-  boolean isOlderThanEveryHome(TokenId token) {
-    return token.isRevocable()
-        && token.issuedAtSeconds() > 0
-        && token.issuedAtSeconds() < voidBeforeSecond;
+  /** Whether its revocation could have been forgotten, by its date or for want of one. */
+  boolean isVoidByDate(TokenId token) {
+    if (token.isUndated()) return undated.rule() == UndatedTokens.Rule.REFUSED;
+    return token.isRevocable() && token.issuedAtSeconds() < voidBeforeSecond;
   }
 
-  void askEveryHome(TokenId token, Runnable then) {
-    direct.add(new DirectLookup(token, this, then));
+  void noteUndatedUse() {
+    if (undated.rule() == UndatedTokens.Rule.TAKEN)
+      undated.note(new UndatedTokens.Sighting(null, nowNanos));
   }
 
   void take(Revocation notice) {
@@ -263,6 +269,7 @@ public final class Revocations {
   void close(Pass pass) {
     if (!pass.isOpen) return;
     pass.isOpen = false;
+    if (pass.isUndatedConnection) undatedConnections--;
     waiting.remove(pass);
     for (KeyInUse user : pass.keys) {
       if (user.remove(pass)) continue;
@@ -298,6 +305,10 @@ public final class Revocations {
     heads.takeNews();
     for (var home : homes.values()) home.actOnGaps();
     dateHistories();
+    if (!hasEndedUndated && undated.rule() == UndatedTokens.Rule.REFUSED) {
+      hasEndedUndated = true;
+      findVoidPasses();
+    }
     isStarting = false;
     for (var home : homes.values()) isStarting |= home.isWorthWaitingFor();
     for (Pass pass; (pass = voided.poll()) != null; ) if (pass.isOpen) pass.revoked();
@@ -319,11 +330,16 @@ public final class Revocations {
     if (!knowsAll || !voidsOlderTokens) return;
     if (homes.values().stream().noneMatch(this::hasAllThatIsLeft)) return;
     voidBeforeSecond = rememberedFromSecond;
+    findVoidPasses();
+  }
+
+  private void findVoidPasses() {
     for (KeyInUse user : inUse.values()) voided.addAll(user.voidPasses());
   }
 
   private void tick() {
     tickedNanos = nowNanos;
+    if (undatedConnections > 0) noteUndatedUse();
     List<Region> listed = topology.homesKeptIn(own);
     for (var home : List.copyOf(homes.entrySet())) {
       boolean hasSameLanes =

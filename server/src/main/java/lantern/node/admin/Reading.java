@@ -144,7 +144,8 @@ record Reading(
         its.floor().number(),
         its.newest().number(),
         its.olderPeer() == null ? null : its.olderPeer().name(),
-        its.trialLeft().toMillis());
+        its.trialLeft().toMillis(),
+        its.undatedTokensOn() == null ? null : its.undatedTokensOn().name());
   }
 
   ReplicaState.@Nullable Column column() {

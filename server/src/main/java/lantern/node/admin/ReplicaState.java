@@ -117,9 +117,14 @@ public record ReplicaState(
 
   /** Feature levels by number; see {@link lantern.node.replica.UpgradeReport}. */
   public record Upgrade(
-      int level, int floor, int newestLevel, @Nullable String olderPeer, long trialLeftMs) {
+      int level,
+      int floor,
+      int newestLevel,
+      @Nullable String olderPeer,
+      long trialLeftMs,
+      @Nullable String undatedTokensOn) {
     /** That release reports none. */
-    static final Upgrade OF_050 = new Upgrade(1, 1, 1, null, 0);
+    static final Upgrade OF_050 = new Upgrade(1, 1, 1, null, 0, null);
   }
 
   public record Feed(String home, int lane, String parent) {}

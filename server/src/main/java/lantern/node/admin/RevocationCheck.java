@@ -18,12 +18,12 @@ final class RevocationCheck {
   private static final AdminReply NOT_KNOWN =
       AdminReply.error(503, "not_ready", "it has yet to learn which tokens are revoked; retry");
 
-  private static final AdminReply NOT_FRESH =
+  private static final AdminReply NEEDS_OWN_TOKEN =
       AdminReply.error(
           409,
           "refused",
-          "it cannot learn which tokens are revoked; give a token that has just been issued, or"
-              + " one with no sub and no jti");
+          "it cannot learn which tokens are revoked; give a token with no sub and no jti, as the"
+              + " command makes if it can read the admin_key");
 
   private static final long RULING_SECONDS = 4;
 
@@ -32,11 +32,13 @@ final class RevocationCheck {
   static Optional<AdminReply> objection(Guard.Revoked revoked, TokenId token, HttpExchange exchange)
       throws IOException, ReplicaProbe.Stuck {
     if (!token.isRevocable()) return Optional.empty();
+    String path = exchange.getRequestURI().getRawPath();
+    boolean mayLose =
+        path.equals("/v1/config") || (path.equals("/v1/members") && mayLoseEvents(exchange));
     Use use =
-        switch (exchange.getRequestURI().getRawPath()) {
+        switch (path) {
           case "/v1/state", "/v1/cluster" -> Use.REPAIRING;
-          case "/v1/members" -> mayLoseEvents(exchange) ? Use.FORCING : Use.REPAIRING;
-          case "/v1/config" -> Use.FORCING;
+          case "/v1/members" -> mayLose ? Use.WRITING : Use.REPAIRING;
           case "/v1/topic" -> Use.READING;
           default -> Use.WRITING;
         };
@@ -50,12 +52,13 @@ final class RevocationCheck {
     return switch (ruling) {
       case GOOD -> Optional.empty();
       case UNKNOWN -> {
-        boolean needsFresh =
-            use == Use.FORCING
+        boolean needsOwnToken =
+            mayLose
                 && ReplicaProbe.await(revoked.ruleOn(token, home, Use.REPAIRING)) == Ruling.GOOD;
-        yield Optional.of(needsFresh ? NOT_FRESH : NOT_KNOWN);
+        yield Optional.of(needsOwnToken ? NEEDS_OWN_TOKEN : NOT_KNOWN);
       }
-      case REVOKED, TOO_OLD -> Optional.of(AdminReply.error(401, "unauthorized", ruling.cause()));
+      case REVOKED, TOO_OLD, UNDATED ->
+          Optional.of(AdminReply.error(401, "unauthorized", ruling.cause()));
     };
   }
 

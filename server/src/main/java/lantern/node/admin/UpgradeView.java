@@ -3,6 +3,7 @@ package lantern.node.admin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import lantern.base.cluster.FeatureLevel;
@@ -20,9 +21,21 @@ import lantern.node.admin.ReplicaState.Upgrade;
  * @param canGoBack no replica refuses the releases of {@code level} yet
  * @param waitsFor what must be mended before the level can rise, even on an order
  * @param trialLeftMs the least time before it rises by itself
+ * @param undatedTokensOn the replicas and gateways where tokens that the level would refuse are in
+ *     use
  */
 public record UpgradeView(
-    int level, int newestLevel, boolean canGoBack, List<String> waitsFor, long trialLeftMs) {
+    int level,
+    int newestLevel,
+    boolean canGoBack,
+    List<String> waitsFor,
+    long trialLeftMs,
+    List<String> undatedTokensOn) {
+  /** An older release reports no such list. */
+  public UpgradeView {
+    undatedTokensOn = Objects.requireNonNullElse(undatedTokensOn, List.of());
+  }
+
   static UpgradeView of(List<RegionView> regions) {
     var answers = regions.stream().flatMap(region -> region.replicas().stream()).toList();
     var upgrades =
@@ -42,7 +55,7 @@ public record UpgradeView(
         0 < reached && reached < FeatureLevel.OLDEST.number()
             ? FeatureLevel.OLDEST.number()
             : Math.max(FeatureLevel.NEWEST.number(), highest(upgrades, Upgrade::newestLevel));
-    if (level == newest) return new UpgradeView(level, newest, false, List.of(), 0);
+    if (level == newest) return new UpgradeView(level, newest, false, List.of(), 0, List.of());
 
     var waitsFor = new ArrayList<String>();
     for (var answer : answers) {
@@ -59,7 +72,12 @@ public record UpgradeView(
         .forEach(gateway -> waitsFor.add("the gateway " + gateway + " runs an older release"));
     long trialLeftMs = upgrades.stream().mapToLong(Upgrade::trialLeftMs).max().orElse(0);
     boolean canGoBack = highest(upgrades, Upgrade::floor) == level;
-    return new UpgradeView(level, newest, canGoBack, waitsFor, trialLeftMs);
+    var undated =
+        upgrades.stream()
+            .flatMap(it -> Stream.ofNullable(it.undatedTokensOn()))
+            .distinct()
+            .toList();
+    return new UpgradeView(level, newest, canGoBack, waitsFor, trialLeftMs, undated);
   }
 
   public boolean hasFinished() {
@@ -74,17 +92,31 @@ public record UpgradeView(
         .formatted(
             level,
             newestLevel,
-            whatIsLeft(),
+            undatedTokens().map(it -> it + " ").orElse("") + whatIsLeft(),
             canGoBack
                 ? "Until then the upgrade can be taken back."
                 : "The upgrade can no longer be taken back.");
   }
 
+  /** Empty if none is in use. */
+  public Optional<String> undatedTokens() {
+    if (undatedTokensOn.isEmpty()) return Optional.empty();
+    return Optional.of(
+        "Tokens with a `sub` or `jti` and no `iat` are in use on %s. Level 4 refuses those, so give them an `iat`."
+            .formatted(firstOf(undatedTokensOn)));
+  }
+
+  private static String firstOf(List<String> all) {
+    return all.getFirst() + (all.size() == 1 ? "" : " (and " + (all.size() - 1) + " more)");
+  }
+
   private String whatIsLeft() {
     if (!waitsFor.isEmpty()) {
-      int others = waitsFor.size() - 1;
-      return "It rises once every replica and gateway runs the new release, but %s%s."
-          .formatted(waitsFor.getFirst(), others == 0 ? "" : " (and " + others + " more)");
+      return "It rises once every replica and gateway runs the new release, but %s."
+          .formatted(firstOf(waitsFor));
+    }
+    if (!undatedTokensOn.isEmpty()) {
+      return "It rises by itself an hour after the last one is used, or on `lantern upgrade finish`.";
     }
     if (trialLeftMs > 0) {
       return "It rises by itself in %d min, or on `lantern upgrade finish`."

@@ -81,7 +81,7 @@ final class FormCommand implements Callable<Integer> {
             region,
             order,
             region
-                + " has formed. Unless an older region lives on, tokens with a `sub` or `jti` and an earlier `iat` are void, and any revoked token with no `iat` must be revoked again.");
+                + " has formed. Unless an older region lives on, tokens with a `sub` or `jti` and an earlier `iat` are void.");
       }
     };
   }

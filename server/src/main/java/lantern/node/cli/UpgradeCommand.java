@@ -18,7 +18,8 @@ final class UpgradeCommand {
       description = {
         "Raise the cluster's feature level now.",
         "The level rises by itself once every replica and gateway has run the new release for an"
-            + " hour. This skips the wait. Afterwards the older release is refused, so the upgrade"
+            + " hour, in which no token with a sub or jti lacked an iat. This skips the wait."
+            + " Afterwards such tokens get 401, and the older release is refused, so the upgrade"
             + " cannot be taken back. It is safe to run this again.",
         Credentials.ADMIN_HELP
       })
@@ -28,7 +29,10 @@ final class UpgradeCommand {
       int goal = 0;
       for (int round = 0; ; round++) {
         var view = client.view(Credentials.forAdmin(config));
-        if (round == 0) goal = view.upgrade().newestLevel();
+        if (round == 0) {
+          goal = view.upgrade().newestLevel();
+          view.upgrade().undatedTokens().map(Terminal::oneLine).ifPresent(System.err::println);
+        }
         if (view.upgrade().level() >= goal) {
           System.out.println(view.upgrade().describe());
           return 0;

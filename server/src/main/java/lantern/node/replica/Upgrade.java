@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,6 +15,7 @@ import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.UndatedTokens;
 import lantern.base.meter.Streak;
 import lantern.base.peer.Channel;
 import lantern.base.peer.Endpoint;
@@ -29,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * have given the release its trial, each raises its {@linkplain Levels floor}. Once all have stored
  * that, the level is in force. So a replica that is down or cut off holds the level back, and one
  * that has let it rise cannot return with an older release.
+ *
+ * <p>The trial begins again whenever an older release is heard, or an {@linkplain UndatedTokens
+ * undated token} is used. An older release cannot report those, but its clients show them again
+ * when it goes.
  *
  * <p>A replica polls the others only while its release has a level that is not in force.
  */
@@ -52,26 +58,40 @@ final class Upgrade implements Endpoint {
    * @param runs what it could move to now: its floor, while it hears an older release or stops
    * @param tried what it has run for the whole trial
    * @param floor the one on its disk
+   * @param isUpgrade it knows that the cluster has run an older release, and has yet to leave that
+   *     behind. One of 0.7.0 leaves it out.
    */
   record Notice(
-      int listed, FeatureLevel runs, FeatureLevel tried, FeatureLevel floor, FeatureLevel inForce) {
+      int listed,
+      FeatureLevel runs,
+      FeatureLevel tried,
+      FeatureLevel floor,
+      FeatureLevel inForce,
+      boolean isUpgrade) {
     static Notice read(WireReader in) {
       Supplier<FeatureLevel> level = () -> FeatureLevel.nearest(in.count());
-      return new Notice(in.int32(), level.get(), level.get(), level.get(), level.get());
+      return new Notice(
+          in.int32(),
+          level.get(),
+          level.get(),
+          level.get(),
+          level.get(),
+          !in.hasMore() || in.flag());
     }
 
     byte[] encode(boolean wantsAnswer) {
       var out = new WireWriter().number(wantsAnswer ? 1 : 0).int32(listed);
       for (var level : List.of(runs, tried, floor, inForce)) out.number(level.number());
-      return out.toBytes();
+      return out.flag(isUpgrade).toBytes();
     }
   }
 
   private record Heard(Notice notice, long atNanos) {}
 
+  private final ReplicaId self;
   private final Levels levels;
   private final FeatureLevel newest;
-  private final Supplier<FeatureLevel> founded;
+  private final Supplier<Optional<FeatureLevel>> founded;
   private final Channel neighbours;
   private final Wan wan;
   private List<List<ReplicaId>> regions = List.of();
@@ -84,22 +104,24 @@ final class Upgrade implements Endpoint {
   private long reviewAtNanos;
   private long orderedUntilNanos;
   private boolean isStopping;
+  private boolean isUpgrade;
 
   /** Holds while every listed replica says that its trial is over. */
   private final Streak allHaveTried = new Streak();
 
   /**
-   * @param founded a level that every leader of this replica's home has known. A home that has
+   * @param founded a level that every leader of this replica's home has known. A cluster that has
    *     never run an older release has none to go back to, and needs no trial.
    */
   Upgrade(
       ReplicaId self,
       Topology topology,
       Levels levels,
-      Supplier<FeatureLevel> founded,
+      Supplier<Optional<FeatureLevel>> founded,
       Channel neighbours,
       Wan wan,
       long nowNanos) {
+    this.self = self;
     this.levels = levels;
     this.newest = levels.release().newest();
     this.founded = founded;
@@ -137,6 +159,7 @@ final class Upgrade implements Endpoint {
   /** It sets no time of its own. */
   @Override
   public long turn(long nowNanos) {
+    lookForOlderRelease();
     if (nowNanos < reviewAtNanos || (told == null && levels.allows(newest))) return Long.MAX_VALUE;
     reviewAtNanos = nowNanos + REVIEW_NANOS;
     rise(nowNanos);
@@ -168,7 +191,22 @@ final class Upgrade implements Endpoint {
         levels.floor(),
         newest,
         olderPeer(nowNanos).orElse(null),
-        Duration.ofNanos(levels.floor() == newest ? 0 : trialLeftNanos(nowNanos)));
+        Duration.ofNanos(levels.floor() == newest ? 0 : trialLeftNanos(nowNanos)),
+        levels
+            .undatedTokens()
+            .lastUse()
+            .filter(it -> levels.floor() != newest && trialLeftSince(it.atNanos(), nowNanos) > 0)
+            .map(it -> Objects.requireNonNullElse(it.gateway(), self))
+            .orElse(null));
+  }
+
+  private void lookForOlderRelease() {
+    if (isUpgrade || !levels.floor().isBelow(FeatureLevel.RELEASE_0_8)) return;
+    isUpgrade =
+        founded.get().filter(it -> it.isBelow(FeatureLevel.RELEASE_0_8)).isPresent()
+            || levels.older().isPresent()
+            || heard.values().stream().anyMatch(it -> it.notice.isUpgrade);
+    if (isUpgrade) levels.undatedTokens().learn(UndatedTokens.Rule.TAKEN);
   }
 
   private void rise(long nowNanos) {
@@ -234,7 +272,13 @@ final class Upgrade implements Endpoint {
     boolean isClear = hasListened && !isStopping && olderPeer(nowNanos).isEmpty();
     var runs = isClear ? newest : levels.floor();
     var tried = trialLeftNanos(nowNanos) == 0 ? runs : levels.floor();
-    return new Notice(listed, runs, tried, levels.storedFloor(), levels.inForce());
+    return new Notice(
+        listed,
+        runs,
+        tried,
+        levels.storedFloor(),
+        levels.inForce(),
+        isUpgrade && !levels.allows(newest));
   }
 
   private Optional<ReplicaId> olderPeer(long nowNanos) {
@@ -247,11 +291,17 @@ final class Upgrade implements Endpoint {
   private long trialLeftNanos(long nowNanos) {
     if (isNew()) return 0;
     long sinceNanos = levels.older().map(Levels.Older::heardAtNanos).orElse(startedAtNanos);
+    long usedNanos =
+        levels.undatedTokens().lastUse().map(UndatedTokens.Sighting::atNanos).orElse(sinceNanos);
+    return Math.max(trialLeftSince(sinceNanos, nowNanos), trialLeftSince(usedNanos, nowNanos));
+  }
+
+  private long trialLeftSince(long sinceNanos, long nowNanos) {
     return Math.max(0, levels.release().trial().toNanos() - (nowNanos - sinceNanos));
   }
 
   private boolean isNew() {
-    return founded.get() == newest;
+    return !isUpgrade && founded.get().equals(Optional.of(newest));
   }
 
   private long pollNanos(long nowNanos) {

@@ -93,6 +93,7 @@ public final class GatewayServer implements LiveConfig.Subject {
                 this::standing,
                 upstream::publish,
                 upstream.seals(),
+                upstream.undatedTokens(),
                 () -> notReady().isEmpty(),
                 security.access(),
                 security.clientTls(),

@@ -73,7 +73,8 @@ final class GatewayThreads {
                 this::countConsumers,
                 isAny -> noteConsumersOfAll(isAny, replica),
                 replica::dispute,
-                replica.seals());
+                replica.seals(),
+                replica.undatedTokens());
     for (int i = 0; i < count; i++) {
       threads.add(
           new LinkThread<>(

@@ -26,6 +26,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.UndatedTokens;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Metronome;
@@ -88,6 +89,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   private final TaskQueue inbox;
   private final Mirror mirror;
   private final SealDesk seals;
+  private final UndatedTokens undatedTokens = new UndatedTokens();
   private final List<ColumnSource> sources = new CopyOnWriteArrayList<>();
   private final Map<LaneId, ColumnSource> byLane = new CopyOnWriteMap<>();
   private final PartUnpacker unpacker = new PartUnpacker();
@@ -131,7 +133,8 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
           var failover =
               new Failover(share, candidates, vetting, parts.network, parts.random, tickAtNanos);
           sources.add(
-              new ColumnSource(share, failover, mirror, census, parts.windowBytes, partBytes));
+              new ColumnSource(
+                  share, failover, mirror, census, undatedTokens, parts.windowBytes, partBytes));
           topology.follow(() -> candidates.list(replicas.get(), isPresumed, parts.random));
         };
     topology.follow(() -> relist(listedShares.get(), open));
@@ -350,6 +353,11 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   /** The only source is not lost alone: the whole process then says that it is cut off. */
   private boolean isReachable(Topic topic) {
     return consumer.columns() == 1 || sourceOf(topic).isReachable();
+  }
+
+  /** Safe on any thread. */
+  public UndatedTokens undatedTokens() {
+    return undatedTokens;
   }
 
   private void take(ColumnSource source, Contact from, SliceReply reply) {

@@ -9,7 +9,7 @@ import lantern.base.meter.Usage;
  * What a gateway tells its replica about itself, for operators. Totals count from its start.
  *
  * @param configId the same on processes whose config files agree
- * @param machinesId the same if they name the same machines. Empty from 0.6.0.
+ * @param machinesId the same if they name the same machines
  * @param atEpochMillis by the gateway's clock; it only orders one gateway's own reports
  * @param stopping it was told to stop, so its absence will be no fault
  * @param refused the projects that it has refused most in the last minute

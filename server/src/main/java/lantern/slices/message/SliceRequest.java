@@ -24,8 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What a gateway says to a replica. It never returns to a link that it has stopped using. */
 public sealed interface SliceRequest extends SliceMessage {
-  /** This is the replica that the gateway uses. Repeated, to keep the link alive. */
-  record Attach(Census census, SliceConsumer consumer) implements SliceRequest {}
+  /**
+   * This is the replica that the gateway uses. Repeated, to keep the link alive.
+   *
+   * @param undatedAgoNanos since a client last used a token with no {@code iat}, if any has
+   */
+  record Attach(Census census, SliceConsumer consumer, OptionalLong undatedAgoNanos)
+      implements SliceRequest {}
 
   /**
    * This replica is a spare, or has been left and can drop the gateway's filter. Also repeated.
@@ -138,7 +143,7 @@ public sealed interface SliceRequest extends SliceMessage {
       case Testify(LaneId lane, Testimony testimony) ->
           TestimonyCodec.write(testimony, SliceMessage.write(lane, out.number(8)));
       case AskSeals(SealQuestion question) -> question.write(out.number(7));
-      case Attach(Census c, SliceConsumer consumer) -> {
+      case Attach(Census c, SliceConsumer consumer, OptionalLong undatedAgoNanos) -> {
         out.number(0).text(c.version()).text(c.configId()).number(c.uptimeMillis());
         out.number(c.connections()).number(c.subscriptions());
         out.number(c.publishes()).number(c.deliveries()).number(c.resets());
@@ -146,7 +151,8 @@ public sealed interface SliceRequest extends SliceMessage {
         consumer.writeTo(out);
         out.list(c.refused(), it -> out.text(it.project()).text(it.limit()).number(it.count()));
         write(c.warnings(), out);
-        out.text(c.machinesId());
+        out.text(c.machinesId()).flag(undatedAgoNanos.isPresent());
+        undatedAgoNanos.ifPresent(out::number);
       }
       case StandBy(SliceConsumer consumer, boolean wasCrowded, boolean polls) -> {
         consumer.writeTo(out.number(1));
@@ -233,8 +239,9 @@ public sealed interface SliceRequest extends SliceMessage {
             stopping,
             refused,
             readWarnings(in),
-            in.hasMore() ? label(in.text()) : ""),
-        consumer);
+            label(in.text())),
+        consumer,
+        in.hasMore() && in.flag() ? OptionalLong.of(in.count()) : OptionalLong.empty());
   }
 
   private static void write(Census.Warnings warnings, WireWriter out) {

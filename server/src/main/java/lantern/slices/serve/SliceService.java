@@ -19,6 +19,7 @@ import lantern.base.batch.AppliedLane;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.UndatedTokens;
 import lantern.base.log.Testimony;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
@@ -79,7 +80,8 @@ public final class SliceService implements Endpoint {
       Supplier<List<Attached>> consumers,
       Consumer<Boolean> noteConsumersOfAll,
       BiConsumer<LaneId, Testimony> dispute,
-      SealDesk seals) {}
+      SealDesk seals,
+      UndatedTokens undatedTokens) {}
 
   /**
    * A {@link lantern.base.admission.PublishService} whose time limits began before it was called.
@@ -213,7 +215,8 @@ public final class SliceService implements Endpoint {
     var status =
         new SliceReply.Status(source.fitness.get(), load, homes)
             .withRoomFor(source.watches.roomToShare(consumers.size()))
-            .with(source.electorate.get());
+            .with(source.electorate.get())
+            .with(source.undatedTokens.rule());
     for (var slicer : rotation) slicer.tell(nowNanos);
     rotation.forEach(Slicer::dispute);
     for (var gateway : gateways.values()) gateway.report(status, nowNanos);

@@ -30,6 +30,7 @@ import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.UndatedTokens;
 import lantern.base.config.HeapPlan;
 import lantern.base.meter.Meters;
 import lantern.base.seal.SealDesk;
@@ -109,6 +110,7 @@ public final class Port implements AutoCloseable {
                     OptionalLong.of(System.nanoTime() - (isCutOff ? 9_000_000_000L : 0)), isCutOff),
             (drafts, askedAtNanos, answer) -> publisher.publish(drafts, askedAtNanos, answer),
             seals,
+            new UndatedTokens(),
             () -> ready,
             access,
             tls.map(it -> it::server),

@@ -133,7 +133,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             List.of(),
             List.of(SYDNEY),
             List.of(new RoutePlan.Bottleneck(SYDNEY, null, 500, 600, true)));
-    var upgrade = new UpgradeReport(NEWEST, NEWEST, NEWEST, null, Duration.ZERO);
+    var upgrade = new UpgradeReport(NEWEST, NEWEST, NEWEST, null, Duration.ZERO, null);
     return CompletableFuture.completedFuture(
         new ReplicaReport(
             ID,

@@ -25,7 +25,7 @@ public final class States {
   public List<ReplicaState.Bottleneck> bottlenecks = List.of();
   public List<String> detouredHomes = List.of();
   public ReplicaState.Column column;
-  public ReplicaState.Upgrade upgrade = new ReplicaState.Upgrade(4, 4, 4, null, 0);
+  public ReplicaState.Upgrade upgrade = new ReplicaState.Upgrade(4, 4, 4, null, 0, null);
   public long uptimeMs = 60_000;
   public List<String> silentNeighbours = List.of();
   public String version = "1.0";

@@ -24,7 +24,7 @@ class UpgradeViewTest {
 
   @Test
   void namesTheReplicasAndGatewaysThatHoldTheLevelBack() {
-    lisbon.upgrade = new Upgrade(3, 3, 4, "10.0.0.8:9400", 3_600_000);
+    lisbon.upgrade = new Upgrade(3, 3, 4, "10.0.0.8:9400", 3_600_000, null);
     sydney.upgrade = null;
     sydney.version = "0.5.0";
     assertEquals(
@@ -38,8 +38,8 @@ class UpgradeViewTest {
 
   @Test
   void givesTheLongestTrialThatIsLeft() {
-    lisbon.upgrade = new Upgrade(3, 3, 4, null, 0);
-    sydney.upgrade = new Upgrade(3, 3, 4, null, 61_000);
+    lisbon.upgrade = new Upgrade(3, 3, 4, null, 0, null);
+    sydney.upgrade = new Upgrade(3, 3, 4, null, 61_000, null);
     assertEquals(
         "Feature level 3 of 4. It rises by itself in 2 min, or on `lantern upgrade finish`. Until then the upgrade can be taken back.",
         view(0).describe());
@@ -47,14 +47,26 @@ class UpgradeViewTest {
 
   @Test
   void aClusterThatIsTooOldForThisReleaseIsFirstBroughtToLevelThree() {
-    lisbon.upgrade = sydney.upgrade = new Upgrade(2, 2, 3, null, 60_000);
-    assertEquals(new UpgradeView(2, 3, true, List.of(), 60_000), view(0));
+    lisbon.upgrade = sydney.upgrade = new Upgrade(2, 2, 3, null, 60_000, null);
+    assertEquals(new UpgradeView(2, 3, true, List.of(), 60_000, List.of()), view(0));
+  }
+
+  @Test
+  void saysWhereUndatedTokensHoldTheLevelBack() {
+    lisbon.upgrade = new Upgrade(3, 3, 4, null, 3_600_000, "10.0.0.8:9400");
+    sydney.upgrade = new Upgrade(3, 3, 4, null, 61_000, "sydney-1");
+    assertEquals(
+        "Feature level 3 of 4. Tokens with a `sub` or `jti` and no `iat` are in use on 10.0.0.8:9400 (and 1 more)."
+            + " Level 4 refuses those, so give them an `iat`."
+            + " It rises by itself an hour after the last one is used, or on `lantern upgrade finish`."
+            + " Until then the upgrade can be taken back.",
+        view(0).describe());
   }
 
   @Test
   void oneRaisedFloorEndsTheWayBack() {
-    lisbon.upgrade = new Upgrade(3, 3, 4, null, 0);
-    sydney.upgrade = new Upgrade(3, 4, 4, null, 0);
+    lisbon.upgrade = new Upgrade(3, 3, 4, null, 0, null);
+    sydney.upgrade = new Upgrade(3, 4, 4, null, 0, null);
     assertFalse(view(0).canGoBack() || view(0).hasFinished());
   }
 

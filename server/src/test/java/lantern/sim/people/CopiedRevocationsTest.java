@@ -43,6 +43,7 @@ class CopiedRevocationsTest {
   private final Machine apart = world.machines.get(2);
 
   CopiedRevocationsTest() {
+    revoker.stayAtLevelThree();
     world.restrict(new Residency(Map.of(), Set.of(apart.region))).orders.keepGiving();
     world.settle().runFor(ofSeconds(30));
   }

@@ -43,6 +43,7 @@ class NewerHomesTest {
   private final Topology formerFile = listing(world, first);
 
   NewerHomesTest() {
+    revoker.stayAtLevelThree();
     world.orders.keepGiving();
     restart(older, formerFile);
     world.runFor(ofSeconds(20));

@@ -6,11 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
-import lantern.KnownBug;
-import lantern.base.cluster.Residency;
 import lantern.base.identity.TokenId;
 import lantern.base.revoked.Revocation;
 import lantern.edge.revocation.RequestPasses.Ruling;
@@ -24,13 +20,13 @@ import org.junit.jupiter.api.Test;
 
 /** What a token may do on a replica that has missed a revocation, and cannot reach its home. */
 class OperatorsTokensTest {
-  @AutoClose private final World world = World.running(Settings.of(3), 1);
+  @AutoClose private final World world = World.running(Settings.of(3), 1).runFor(ofSeconds(1));
   private final Revoker revoker = new Revoker(world);
   private final Machine apart = world.in(0).getLast();
   private final TokenId dismissed = issuedNow();
 
   @Test
-  void aTokenThatCannotBeJudgedMayOnlyRepairAndAFreshOneMayAlsoForce() {
+  void aTokenThatCannotBeJudgedMayOnlyRepairHoweverFreshItIs() {
     apart.kill();
     var revocation = Revocation.ofUser("op", dismissed.issuedAtSeconds() + 1);
     revoker.insist(world.in(0).getFirst(), revocation, world.topology.regions());
@@ -39,39 +35,19 @@ class OperatorsTokensTest {
 
     world.runFor(ofSeconds(30));
     assertEquals(List.of(Use.REPAIRING), usesOf(dismissed));
-    assertEquals(List.of(Use.REPAIRING), usesOf(token("op", null, 0)));
-    var fresh = issuedNow();
-    assertEquals(List.of(Use.REPAIRING, Use.FORCING), usesOf(fresh));
-    world.runFor(ofSeconds(601));
-    assertEquals(List.of(Use.REPAIRING), usesOf(fresh));
+    assertEquals(List.of(Use.REPAIRING), usesOf(issuedNow()));
+    assertEquals(List.of(Use.values()), usesOf(TokenId.NONE));
   }
 
   @Test
-  void aFreshTokenMayNotForceIfAnyHomeInReachHasRevokedIt() {
-    try (var wide = new World(Settings.of(1, 3), 1)) {
-      var all = new Revoker(wide);
-      var left = wide.in(1).getFirst();
-      wide.restrict(new Residency(Map.of(), Set.of(left.region))).settle();
-      all.hold(dismissed, List.of(left));
-      wide.runFor(ofSeconds(10)).in(1).subList(1, 3).forEach(Machine::kill);
-      long second = wide.runFor(ofSeconds(30)).time.nowNanos() / 1_000_000_000;
-      var other = wide.in(0).getFirst();
-      all.insist(other, Revocation.ofUser("op", second + 1), List.of(other.region));
-      assertEquals(Ruling.REVOKED, all.ruleOn(left, token("op", null, second), Use.FORCING));
-      assertEquals(Ruling.GOOD, all.ruleOn(left, token("bo", null, second), Use.FORCING));
-    }
-  }
-
-  @Test
-  @KnownBug("cut-off-replica-takes-revoked-orders")
-  void aFreshTokenMayNotForceIfAHomeOutOfReachHasRevokedIt() {
+  void aFreshTokenGivesNoOrderThatMayLoseEventsIfAHomeOutOfReachHasRevokedIt() {
     world.isolate(List.of(apart));
     usesOf(dismissed);
     world.runFor(ofSeconds(30));
     var fresh = issuedNow();
     var revocation = Revocation.ofUser("op", fresh.issuedAtSeconds() + 1);
     revoker.insist(world.in(0).getFirst(), revocation, world.topology.regions());
-    assertFalse(usesOf(fresh).contains(Use.FORCING));
+    assertFalse(usesOf(fresh).contains(Use.WRITING));
   }
 
   private TokenId issuedNow() {

@@ -39,6 +39,7 @@ class RevokingTest {
   RevokingTest() {
     world = new World(Settings.of(3, 4).inColumns().withRetention(ofSeconds(2), ofMinutes(30)), 1);
     revoker = new Revoker(world);
+    revoker.stayAtLevelThree();
     world.topology.regions().forEach(world::addGateway);
     world.settle().author.start(MILLISECONDS.toNanos(100));
   }
@@ -149,7 +150,6 @@ class RevokingTest {
   }
 
   @Test
-  @KnownBug("undated-token-revives")
   void anOnlyHomeThatIsRebuiltRevivesNoUndatedToken() {
     try (var alone = new World(Settings.of(3), 1)) {
       var all = new Revoker(alone);
@@ -164,9 +164,10 @@ class RevokingTest {
   }
 
   @Test
-  void aNewOrRebuiltOnlyHomeVoidsOlderTokensAndServesUndatedOnesUntilTheyAreRevoked() {
+  void aRebuiltOnlyHomeAtLevelThreeVoidsOlderTokensAndServesUndatedOnesUntilTheyAreRevoked() {
     try (var alone = new World(Settings.of(3), 1)) {
       var all = new Revoker(alone);
+      all.stayAtLevelThree();
       var home = alone.in(0);
       for (long second : List.of(400, 800)) {
         rebuild(alone, all, second);

@@ -34,6 +34,7 @@ class UpgradedRevocationsTest {
 
   UpgradedRevocationsTest() {
     revoker.predatesRegisters = true;
+    revoker.stayAtLevelThree();
     world.orders.keepGiving();
     world.settle().runFor(ofSeconds(30));
     revoker.insist(older, OF_ANA, world.topology.regions());
@@ -119,9 +120,10 @@ class UpgradedRevocationsTest {
   }
 
   @Test
-  @KnownBug("old-revocations-are-not-copied")
-  void oneThatIsNotRepeatedIsCopiedToo() {
+  void oneThatIsNotRepeatedRevivesNoTokenAtLevelFour() {
     upgrade();
+    revoker.upgrade(ofSeconds(1));
+    revoker.finishUpgrade();
     rebuild();
     requireOutWithoutTheOlderHome(UNDATED);
   }

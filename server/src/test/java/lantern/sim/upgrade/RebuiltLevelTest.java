@@ -2,37 +2,49 @@ package lantern.sim.upgrade;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
-import lantern.KnownBug;
+import java.util.List;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.FeatureLevel;
+import lantern.base.revoked.Revocation;
+import lantern.base.topic.Writer;
+import lantern.sim.Gathering;
+import lantern.sim.Machine;
+import lantern.sim.Revoker;
 import lantern.sim.Settings;
 import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** A home that is rebuilt on empty folders can do all that it could before. */
 class RebuiltLevelTest {
+  @AutoClose private final World world = World.running(Settings.of(1, 1), 1).runFor(ofSeconds(10));
+  private final Machine home = world.machines.getFirst();
+
   @Test
   void itTakesTheFeatureLevelFromAnotherRegion() {
-    assertItRegainsItsLevel(true);
+    rebuild();
+    assertEquals(FeatureLevel.NEWEST, home.process.replica.levels().inForce());
   }
 
   @Test
-  @KnownBug("rebuilt-home-falls-to-level-one")
-  void andHasItWhileTheOtherRegionsAreDown() {
-    assertItRegainsItsLevel(false);
+  void whileTheOtherRegionsAreDownItTakesWritersKeptValuesMembersAndRevocations() {
+    world.machines.getLast().kill();
+    rebuild();
+
+    var topic = world.topics.getFirst();
+    var draft = world.author.draft(topic).by(Writer.named("outbox")).keptFor(60);
+    assertInstanceOf(Outcome.Stored.class, world.publish(home, List.of(draft)).getFirst());
+    var guest = new Gathering(world).join(topic, List.of(home));
+    world.runUntil("it has joined", () -> guest.count == 1);
+    new Revoker(world).insist(home, Revocation.ofToken("9f"), List.of(home.region));
   }
 
-  private static void assertItRegainsItsLevel(boolean isOtherRegionUp) {
-    try (var world = World.running(Settings.of(1, 1), 1).runFor(ofSeconds(10))) {
-      var home = world.machines.getFirst();
-      var before = home.process.replica.levels().inForce();
-      if (!isOtherRegionUp) world.machines.getLast().kill();
-      world.judge.excuseLoss(home.region);
-
-      home.wipe().start();
-      world.runUntil("it has formed", () -> world.isWell(home));
-      world.runFor(ofSeconds(60));
-
-      assertEquals(before, home.process.replica.levels().inForce());
-    }
+  private void rebuild() {
+    world.judge.excuseLoss(home.region);
+    home.wipe().start();
+    world.runUntil("it has formed", () -> world.isWell(home));
+    world.runFor(ofSeconds(60));
   }
 }

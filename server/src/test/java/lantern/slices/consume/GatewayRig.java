@@ -18,6 +18,7 @@ import lantern.base.batch.PlainReader;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.UndatedTokens;
 import lantern.base.cluster.Voters;
 import lantern.base.log.Testimony;
 import lantern.base.peer.Endpoint;
@@ -193,7 +194,8 @@ public final class GatewayRig {
               List::of,
               _ -> {},
               (_, testimony) -> testimonies.add(testimony),
-              new SealDesk(topology.regions()));
+              new SealDesk(topology.regions()),
+              new UndatedTokens());
       this.service = new SliceService(source, Metronome.of(topology, HOME), () -> {}, nowNanos);
     }
 

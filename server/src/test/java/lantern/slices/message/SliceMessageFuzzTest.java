@@ -53,7 +53,8 @@ class SliceMessageFuzzTest {
                         Map.of("client_tls", 9L),
                         List.of(new Usage("sockets", 9, 10))),
                     "decade"),
-                new SliceConsumer(true, 4)),
+                new SliceConsumer(true, 4),
+                OptionalLong.of(11)),
             new SliceRequest.Filter(SliceRequest.Verb.WATCH, lane, List.of(digest)),
             new SliceRequest.Follow(lane, position, 4, true),
             new SliceRequest.Read(

@@ -54,7 +54,8 @@ public record RevokedTokens(RequestPasses passes, Freshness freshness) {
       case UNKNOWN ->
           Optional.of(
               freshness.of(home).cutOff() ? ErrorCode.HOME_UNREACHABLE : ErrorCode.NOT_READY);
-      case REVOKED, TOO_OLD -> throw Refusal.unauthorized(new Verdict.Refused(ruling.cause()));
+      case REVOKED, TOO_OLD, UNDATED ->
+          throw Refusal.unauthorized(new Verdict.Refused(ruling.cause()));
     };
   }
 
