@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -30,6 +31,9 @@ final class Keys {
   private final String signerPublicKey;
   private final String token;
 
+  /** It has a {@code sub} and no {@code iat}. */
+  final String undatedToken;
+
   Keys(Path folder, String name) throws GeneralSecurityException, IOException {
     this.folder = folder;
     var root = Authority.create();
@@ -41,9 +45,9 @@ final class Keys {
     var all = List.of("*");
     var grant =
         new Grant(all, all, all, true, Instant.now().plus(Duration.ofHours(1)).toEpochMilli());
-    token =
-        Mint.ofPrivateKey(write(name + "-signer.key", signer.key()), Config.Parties.ANY)
-            .token(grant);
+    var mint = Mint.ofPrivateKey(write(name + "-signer.key", signer.key()), Config.Parties.ANY);
+    token = mint.token(grant);
+    undatedToken = mint.token(grant, Map.of("sub", "undated"));
   }
 
   static DevLayout secure(DevLayout plan) {

@@ -38,9 +38,11 @@ class UpgradeRun {
   private static final Path NEW = Path.of(System.getProperty("lantern.new"));
   private static final Region LISBON = new Region("lisbon");
   private static final String TOO_OLD = "This process is too old";
+  private static final String UNDATED = "no `iat` are in use on";
 
   private final List<SteadyPublisher.Setback> failed = new ArrayList<>();
   private final Inspector inspector;
+  private final String undatedToken;
   @AutoClose private final DevCluster cluster;
   @AutoClose private final Traffic traffic;
 
@@ -55,6 +57,7 @@ class UpgradeRun {
         new DevCluster(
             Keys.secure(layout).withSetting("drain", "4s").withSetting("retention", "30m"));
     var token = Optional.of(keys.token());
+    undatedToken = keys.undatedToken;
     inspector = new Inspector(cluster, token);
     var http = HttpClient.newBuilder().sslContext(keys.clientContext());
     traffic = new Traffic(cluster, "board", http, () -> token);
@@ -68,7 +71,8 @@ class UpgradeRun {
     step("upgrade the replicas", () -> roll(cluster.replicas(), NEW));
     step("old gateways hold it back", () -> assertFinishIsRefused("runs an older release"));
     step("upgrade the gateways", () -> roll(cluster.gateways(), NEW));
-    step("a stopped replica does too", () -> withOneStopped(replica));
+    step("an undated token does too", () -> useUndatedToken(gateway));
+    step("so does a stopped replica", () -> withOneStopped(replica));
     step("take the upgrade back", () -> roll(cluster.processes().reversed(), OLD));
     step("upgrade again", () -> roll(cluster.processes(), NEW));
     step("finish", this::finish);
@@ -130,6 +134,13 @@ class UpgradeRun {
     traffic.useOnly(cluster.processes());
   }
 
+  private void useUndatedToken(ReplicaProcess gateway) throws Exception {
+    assertEquals(200, claimThrough(gateway, undatedToken));
+    Await.until("its replica to hear", () -> inspector.upgrade().undatedTokens().isPresent());
+    String status = inspector.run(LISBON, "status").output();
+    assertTrue(status.contains(UNDATED), status);
+  }
+
   private void withOneStopped(ReplicaProcess replica) throws Exception {
     stop(replica);
     assertFinishIsRefused(replica + " does not answer");
@@ -146,20 +157,25 @@ class UpgradeRun {
   private void finish() throws Exception {
     assertEquals(3, inspector.upgrade().level());
     for (var process : cluster.processes())
-      assertEquals(200, claimThrough(process), process + " before");
+      assertEquals(200, claimThrough(process, undatedToken), process + " before");
     var result = inspector.run(LISBON, "upgrade", "finish");
     assertEquals(0, result.exitCode(), result.output());
+    assertTrue(result.output().contains(UNDATED), result.output());
     inspector.awaitNoProblem();
     assertEquals(4, inspector.upgrade().level());
-    for (var process : cluster.processes())
-      assertEquals(200, claimThrough(process), process + " after");
+    for (var process : cluster.processes()) {
+      assertEquals(
+          200, claimThrough(process, traffic.token.get().orElseThrow()), process + " after");
+      assertEquals(401, claimThrough(process, undatedToken), process + " after");
+    }
   }
 
   /** A publish that names a writer needs level 2, which must last throughout. Gives its status. */
-  private int claimThrough(ReplicaProcess process) throws IOException, InterruptedException {
+  private int claimThrough(ReplicaProcess process, String token)
+      throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(process.clientUrl().resolve("/v1/publish"))
-            .header("Authorization", "Bearer " + traffic.token.get().orElseThrow())
+            .header("Authorization", "Bearer " + token)
             .POST(
                 BodyPublishers.ofString(
                     "{\"topic\":\"lisbon/owned\",\"data\":1,\"writer\":\"w\"}"));
