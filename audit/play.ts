@@ -3,7 +3,7 @@ import { mkdirSync, rmSync } from 'node:fs';
 import { appendRecord, recordFile } from './archive.ts';
 import { Load } from './clients/load.ts';
 import { Crowd } from './crowd/crowd.ts';
-import { PARTS, type PartName } from './parts/parts.ts';
+import { PARTS, type Part, type PartName } from './parts/parts.ts';
 import { Random } from './random.ts';
 import { emptyRun, note, now } from './record.ts';
 import { Stage } from './stage.ts';
@@ -17,7 +17,7 @@ await exec('mount', ['-t', 'tmpfs', 'shm', '/dev/shm']);
 await exec('mount', ['--make-rshared', '/']); // So that unmounting reaches every replica's view.
 
 const [part, seed, folder] = process.argv.slice(2) as [PartName, string, string];
-const { settings, blueprint, play } = PARTS[part];
+const { settings, blueprint, takesCensuses, play }: Part = PARTS[part];
 rmSync(folder, { recursive: true, force: true });
 mkdirSync(folder, { recursive: true });
 
@@ -37,6 +37,7 @@ const crowd = new Crowd(run, cluster.nodes, recordFile(folder));
 try {
   announce('starting');
   await cluster.open();
+  if (takesCensuses) await load.censusAfterForming();
   await Promise.all([load.start(), restored?.start()]);
   await play(new Stage(run, cluster, load, crowd, random.fork('script'), announce));
   announce('reading everything back');

@@ -107,6 +107,9 @@ export interface Page {
   lag_ms: number | null;
 }
 
+/** The scene before the first census. No client has published by then, so it is not judged. */
+export const FORMING = 'forming';
+
 /** A region's relay counters for one home, read while nothing was published or in flight. */
 export interface Census {
   at: number;
@@ -124,8 +127,6 @@ export interface Census {
   hasFallenSilent: boolean;
   /** Set if packets were lost inside regions since the census before. */
   loss?: {
-    /** How long the publishers ran between the two. */
-    publishedMs: number;
     /** What the region logged meanwhile, of this home's lanes being taken from a silent puller. */
     takeovers: string[];
   };

@@ -1,5 +1,5 @@
 import type { Random } from '../random.ts';
-import { type Census, epochOf, homeOf, note, now, type Run, seqOf } from '../record.ts';
+import { type Census, epochOf, FORMING, homeOf, note, now, type Run, seqOf } from '../record.ts';
 import { each, eventually, sleep } from '../wait.ts';
 import type { Cluster } from '../world/cluster.ts';
 import { type Node, PATIENCE_MS } from '../world/node.ts';
@@ -107,6 +107,23 @@ export class Load {
     for (const topic of this.#outboxes) {
       for (const rival of ['a', 'b']) this.#lives.push(this.#drainOutbox(topic, rival));
     }
+  }
+
+  /** A new home writes a few hidden events of its own, so the first census waits for them to end. */
+  async censusAfterForming(): Promise<void> {
+    const admitted = async () =>
+      String(
+        await each(this.cluster.nodes, async (node) =>
+          (await node.metrics())('lantern_relay_events_admitted_total'),
+        ),
+      );
+    const isStill = await eventually(PATIENCE_MS, async () => {
+      const before = await admitted();
+      await sleep(5000);
+      return before === (await admitted());
+    });
+    note(this.run, 'staging', 'a new cluster comes to rest', true, isStill);
+    await this.census(FORMING, false);
   }
 
   /** Holds the publishers while it reads the relay counters. */

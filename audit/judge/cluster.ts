@@ -1,9 +1,10 @@
-import type { Census, ProbedPromise } from '../record.ts';
+import { type Census, FORMING, type ProbedPromise } from '../record.ts';
 import { type AnswerCheck, type Check, seconds } from './check.ts';
 
 /** What each census added to the one before it, of the same region and home. */
 export function increases(censuses: Census[]): (Census & { since: number })[] {
-  return censuses.map((census, index) => {
+  return censuses.flatMap((census, index) => {
+    if (census.after === FORMING) return [];
     const before = censuses
       .slice(0, index)
       .findLast(({ region, home }) => region === census.region && home === census.home);
@@ -25,17 +26,6 @@ const describe = ({ region, home, after, stored, received, admitted, repeatedByt
   `in ${after}, ${home} stored ${stored} events; ${region} received ${received}, ` +
   `admitted ${admitted}, and got ${repeatedBytes} bytes twice`;
 
-const LANES_PER_HOME = 8;
-/** A silent puller may be alone in holding this much of its lane. */
-const TAKEOVER_MS = 2000;
-
-/** How many events a region may admit again. A lane is taken to carry an even share of its home's. */
-function excused({ stored, loss }: Census): number {
-  if (!loss) return 0;
-  const lanePerMs = stored / loss.publishedMs / LANES_PER_HOME;
-  return Math.floor(loss.takeovers.length * lanePerMs * TAKEOVER_MS);
-}
-
 /** A sender stops a second after it last heard its puller, and the slowest trip takes 150 ms each way. */
 const IN_FLIGHT_MS = 1300;
 
@@ -54,12 +44,10 @@ function probed(name: ProbedPromise, promise: string): AnswerCheck {
 export const CLUSTER_CHECKS: Check[] = [
   {
     name: 'enters-once',
-    promise: 'each event is admitted to each region once, but for what a silent puller held',
+    promise: 'each event is admitted to each region once, whoever pulls it',
     answers({ run }, expect) {
       for (const census of increases(run.censuses)) {
-        const again = census.admitted - census.stored;
-        const most = excused(census);
-        expect(again >= 0 && again <= most, () => `${describe(census)}; takeovers excuse ${most}`);
+        expect(census.admitted === census.stored, () => describe(census));
       }
     },
   },

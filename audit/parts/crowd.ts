@@ -113,14 +113,11 @@ async function censusAfterLoss(
   { all, crowd, load }: Stage,
   lose: () => Promise<void>,
 ): Promise<void> {
-  const at = now();
   const logs = all.map((replica) => ({ region: replica.region, read: replica.followLog() }));
   await lose();
-  const publishedMs = now() - at;
   const lines = logs.flatMap(({ region, read }) => read().map((line) => ({ region, line })));
   await crowd.press.hold();
   await load.census('loss on every link', true, (region, home) => ({
-    publishedMs,
     takeovers: lines
       .filter((logged) => logged.region === region && TAKEOVER.exec(logged.line)?.[1] === home)
       .map(({ line }) => line),

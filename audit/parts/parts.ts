@@ -17,9 +17,11 @@ import { playTrees } from './trees.ts';
 import { playUpkeep } from './upkeep.ts';
 import { playValues } from './values.ts';
 
-interface Part {
+export interface Part {
   settings: Omit<Settings, 'part' | 'seed'>;
   blueprint: Blueprint;
+  /** It reads the relay's counters. */
+  takesCensuses?: true;
   play(stage: Stage): Promise<void>;
 }
 
@@ -53,11 +55,13 @@ export const PARTS = {
   links: {
     settings: settings({ lisbon: 3, mumbai: 3, sydney: 3 }),
     blueprint: USUAL,
+    takesCensuses: true,
     play: playLinks,
   },
   trees: {
     settings: settings({ lisbon: 3, mumbai: 1, oregon: 1, sydney: 2, virginia: 2 }),
     blueprint: USUAL,
+    takesCensuses: true,
     play: playTrees,
   },
   gateways: {
@@ -104,6 +108,7 @@ export const PARTS = {
       gateways: gateways({ lisbon: 1, sydney: 1 }),
     },
     blueprint: { ...USUAL, hasTls: true },
+    takesCensuses: true,
     play: playCrowd,
   },
   pressure: {

@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { digestsIn, makeData } from '../clients/data.ts';
 import { CHECKS, judge } from '../judge/judge.ts';
 import { exitCode } from '../judge/report.ts';
-import { NOT_JSON, note, type ProbedPromise } from '../record.ts';
+import { FORMING, NOT_JSON, note, type ProbedPromise } from '../record.ts';
 import { crowded } from './crowded.ts';
 import { event, honest, status, subscribed, TOPIC } from './honest.ts';
 import { reloaded } from './reloaded.ts';
@@ -29,7 +29,7 @@ const wrongProbe = (promise: ProbedPromise): Record<string, Doctor> => ({
   'a wrong answer': ({ run }) => note(run, promise, 'a question', 'yes', 'no'),
 });
 
-/** Adds a census after 10 s of loss, in which each lane carried 10 events a second. */
+/** Adds a census after loss on every link. */
 const afterLoss =
   (takeovers: number, again: number): Doctor =>
   ({ run, census }) =>
@@ -38,7 +38,7 @@ const afterLoss =
       stored: census.stored + 800,
       admitted: census.stored + 800 + again,
       hasFallenSilent: true,
-      loss: { publishedMs: 10_000, takeovers: Array(takeovers).fill('a takeover') },
+      loss: { takeovers: Array(takeovers).fill('a takeover') },
     });
 
 /** For each check, ways to doctor an honest record that it must catch. */
@@ -233,7 +233,7 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   'enters-once': {
     'an event admitted twice': (r) => set(r.census, { admitted: 5 }),
     'a second copy after loss, with no takeover': afterLoss(0, 1),
-    'more second copies than the lanes taken over carried': afterLoss(2, 41),
+    'an event admitted twice, beside a takeover': afterLoss(2, 1),
     'an event never admitted, beside a takeover': afterLoss(1, -1),
   },
   'no-second-copy': {
@@ -293,9 +293,9 @@ for (const [name, doctors] of Object.entries(VIOLATIONS)) {
   }
 }
 
-test('each takeover excuses 2 s of one lane', () => {
+test('a takeover alone breaks nothing', () => {
   assert.equal(exitCode(verdictsAfter(afterLoss(0, 0)), true), 0);
-  assert.equal(exitCode(verdictsAfter(afterLoss(2, 40)), true), 0);
+  assert.equal(exitCode(verdictsAfter(afterLoss(2, 0)), true), 0);
 });
 
 function exitCodeWithStall(lostMs: number, doctor: Doctor): number {
@@ -317,6 +317,14 @@ test('no stall excuses a wrong answer', () => {
     exitCodeWithStall(30_000, (r) => r.watcher.frames.splice(3, 1)),
     1,
   );
+});
+
+test('what a new home writes for itself counts against no scene', () => {
+  const marked: Doctor = ({ run, census }) => {
+    run.censuses.unshift({ ...census, after: FORMING, at: 0, stored: 0, received: 0, admitted: 0, receivedBytes: 0 });
+    for (const it of run.censuses) set(it, { received: it.received + 11, admitted: it.admitted + 11 });
+  };
+  assert.equal(exitCode(verdictsAfter(marked), true), 0);
 });
 
 test('a check with no case fails a whole audit', () => {
