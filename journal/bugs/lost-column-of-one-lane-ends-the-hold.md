@@ -23,3 +23,11 @@ The simulator's test published one event, on one seed, and no report caught that
 **Fix.** A report drops every unconfirmed one that is above it. A puller that is behind now delays expiry slightly.
 
 **Tests.** `ReceiptsTest`, and `HoldEvidenceTest`, which now publishes through the split.
+
+## A puller that is slow to notice
+
+That fix left a race: a puller that took over 2 s to notice the split would confirm its own report. A busy puller allows its neighbours 1 s more, and a resting neighbour may be silent for 2 s, so nothing bounded that time.
+
+Each report now says how long ago most voters last spoke, by the times in their frames. A position is confirmed only once they have spoken 2 s after it was first reported. Its age still counts from that first report, so expiry is no later, unless `retention` is under about 4 s.
+
+The race was never seen. Thirty simulated splits without this change reset nobody, with resting neighbours, and with pullers that stood still for 0.6 to 2.5 s. So only `ReceiptsTest` shows it.

@@ -5,6 +5,7 @@ import static lantern.sim.Judge.require;
 import static lantern.sim.Silences.LEASE_NANOS;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,7 @@ final class Crossings {
   /** By the numbers of the sender and the receiver. */
   private final long[][] newestSentAtNanos;
 
+  private final Map<Region, Long> bytesCrossedAgain = new HashMap<>();
   private long secondCopies;
 
   Crossings(World world, Silences silences) {
@@ -104,6 +106,10 @@ final class Crossings {
 
   long secondCopies() {
     return secondCopies;
+  }
+
+  long bytesCrossedAgain(Region region) {
+    return bytesCrossedAgain.getOrDefault(region, 0L);
   }
 
   void noteDropped(Machine machine, LaneId lane) {
@@ -155,10 +161,17 @@ final class Crossings {
     var same = earlier.stream().filter(it -> it.slice.repeats(slice)).toList();
     earlier.add(second);
     if (same.isEmpty()) return;
+    bytesCrossedAgain.merge(second.to.region, bytesAmong(same, slice), Long::sum);
     if (world.settings.steadyClocks()) same.forEach(first -> judge(first, second));
     if (slice.entryBytes() == Entry.HEADER_BYTES) return;
     secondCopies++;
     world.count("pieces that reached a region again after a failure");
+  }
+
+  private static long bytesAmong(List<Copy> copies, Slice slice) {
+    var bytes = new BitSet();
+    for (var it : copies) bytes.set(it.slice.from(), it.slice.from() + it.slice.bytes().length);
+    return bytes.get(slice.from(), slice.from() + slice.bytes().length).cardinality();
   }
 
   private void judge(Copy first, Copy second) {

@@ -14,6 +14,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneLog;
 import lantern.base.log.RegionRoom;
+import lantern.base.log.ReportTimes;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.topic.Epoch;
@@ -127,10 +128,10 @@ public final class Retention {
    * A region, or the home itself, has a lane through this position. What it has past the end of
    * this log may be a branch that the home has lost, so that does not count.
    */
-  void heard(Region region, int lane, long position, RegionRoom room, long nowNanos) {
+  void heard(Region region, int lane, long position, RegionRoom room, ReportTimes times, long nowNanos) {
     var receipts = receiptsOf(lane, nowNanos).get(region);
     long held = Math.min(position, lanes.get(lane).log().last().position());
-    if (receipts != null) receipts.heard(held, room, nowNanos);
+    if (receipts != null) receipts.heard(held, room, times, nowNanos);
   }
 
   void heardAtSecondHand(Region region, int lane, long through, long nowNanos) {

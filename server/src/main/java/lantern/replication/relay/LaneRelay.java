@@ -24,6 +24,8 @@ import lantern.replication.relay.message.LaneStatus;
 import lantern.replication.relay.message.LaneStatus.Claim;
 import lantern.replication.relay.message.LaneStatus.Fitness;
 import lantern.replication.relay.message.RelayMessage;
+import lantern.replication.relay.message.RelayMessage.Admitted;
+import lantern.replication.relay.message.RelayMessage.AskAdmitted;
 import lantern.replication.relay.message.RelayMessage.Credit;
 import lantern.replication.relay.message.RelayMessage.Fetch;
 import lantern.replication.relay.message.RelayMessage.Fetched;
@@ -248,6 +250,8 @@ final class LaneRelay implements Children.Host {
       case Stop stop -> outlets.receive(link, stop, nowNanos);
       case Fetch fetch -> repair.answer(link, fetch, nowNanos);
       case Fetched fetched -> repair.receive(link, fetched, nowNanos);
+      case AskAdmitted _ -> intake.admissions().answer(link, hasDuty(), nowNanos);
+      case Admitted answer -> intake.admissions().receive(link.peer(), answer);
       case Held held -> {
         if (isTakenIn()) intake.inherit(held, nowNanos);
       }

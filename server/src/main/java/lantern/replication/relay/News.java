@@ -44,7 +44,7 @@ final class News {
       toldThroughNanos[id.number()] = bulletin.atNanos();
       var shown = lane.localLane().inPresentEpoch(bulletin.shownMark(), bulletin.atNanos());
       home.heardOfEpoch(id, shown);
-      home.heard(region, id, shown, roomOf(bulletin), nowNanos);
+      home.heard(region, id, shown, roomOf(bulletin), bulletin.times(), nowNanos);
     }
   }
 

@@ -24,6 +24,7 @@ import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
 import lantern.base.log.MemoryLog;
 import lantern.base.log.RegionRoom;
+import lantern.base.log.ReportTimes;
 import lantern.base.log.Room;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
@@ -265,7 +266,7 @@ public final class Pair {
     public void dispute(LaneId lane, LogId theirs, long nowNanos) {}
 
     @Override
-    public void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos) {}
+    public void heard(Region region, LaneId lane, LogId shown, RegionRoom room, ReportTimes times, long nowNanos) {}
 
     @Override
     public void heardOfEpoch(LaneId lane, LogId shown) {}

@@ -13,6 +13,32 @@ public final class Ranges {
   /** Each range's end, by its start. No two touch. */
   private final TreeMap<Long, Long> ends = new TreeMap<>();
 
+  public static Ranges of(List<Range> ranges) {
+    var all = new Ranges();
+    for (var range : ranges) all.add(range.from, range.until);
+    return all;
+  }
+
+  /** How many ranges it has. */
+  public int count() {
+    return ends.size();
+  }
+
+  public boolean contains(long offset) {
+    var before = ends.floorEntry(offset);
+    return before != null && before.getValue() > offset;
+  }
+
+  public void removeFirst() {
+    ends.pollFirstEntry();
+  }
+
+  /** Adds the gap between them. There must be two. */
+  public void joinFirstTwo() {
+    long from = ends.pollFirstEntry().getKey();
+    ends.put(from, ends.pollFirstEntry().getValue());
+  }
+
   public @Nullable Range first() {
     var first = ends.firstEntry();
     return first == null ? null : new Range(first.getKey(), first.getValue());

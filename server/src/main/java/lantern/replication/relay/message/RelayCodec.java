@@ -14,7 +14,9 @@ import lantern.replication.history.Lineage;
 import lantern.replication.relay.message.LaneStatus.Claim;
 import lantern.replication.relay.message.LaneStatus.Fitness;
 import lantern.replication.relay.message.RelayMessage.Accept;
+import lantern.replication.relay.message.RelayMessage.Admitted;
 import lantern.replication.relay.message.RelayMessage.Answer;
+import lantern.replication.relay.message.RelayMessage.AskAdmitted;
 import lantern.replication.relay.message.RelayMessage.Call;
 import lantern.replication.relay.message.RelayMessage.Clear;
 import lantern.replication.relay.message.RelayMessage.Credit;
@@ -49,7 +51,9 @@ public final class RelayCodec {
     HELD,
     CLEAR,
     CALL,
-    ANSWER
+    ANSWER,
+    ASK_ADMITTED,
+    ADMITTED
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -95,6 +99,8 @@ public final class RelayCodec {
           case Fetch m -> start(out, Tag.FETCH, m).logId(m.newest()).number(m.position());
           case Fetched m ->
               start(out, Tag.FETCHED, m).number(m.position()).list(m.entries(), out::entry);
+          case AskAdmitted m -> start(out, Tag.ASK_ADMITTED, m);
+          case Admitted m -> write(start(out, Tag.ADMITTED, m), m);
           case Held m ->
               WanCodec.write(
                   start(out, Tag.HELD, m).int64(m.epoch().value()).number(m.guard()), m.piece());
@@ -123,6 +129,15 @@ public final class RelayCodec {
       case END -> new End(lane(in), in.number(), in.flag());
       case FETCH -> new Fetch(lane(in), in.logId(), in.count());
       case FETCHED -> new Fetched(lane(in), in.count(), in.list(in::entry));
+      case ASK_ADMITTED -> new AskAdmitted(lane(in));
+      case ADMITTED ->
+          new Admitted(
+              lane(in),
+              new Epoch(in.int64()),
+              in.count(),
+              WanCodec.ranges(in),
+              WanCodec.ranges(in),
+              WanCodec.ranges(in));
       case HELD ->
           new Held(lane(in), new Epoch(in.int64()), WanCodec.offset(in), WanCodec.piece(in));
     };
@@ -138,6 +153,13 @@ public final class RelayCodec {
     out.flag(vouched != null);
     if (vouched != null) out.number(vouched.position()).int64(vouched.asOfNanos());
     return out.number(m.unfedNanos());
+  }
+
+  private static WireWriter write(WireWriter out, Admitted m) {
+    out.int64(m.epoch().value()).number(m.throughPosition());
+    WanCodec.write(out, m.admitted());
+    WanCodec.write(out, m.uncounted());
+    return WanCodec.write(out, m.inherited());
   }
 
   private static WireWriter writeRegions(WireWriter out, List<Region> regions) {
@@ -196,6 +218,7 @@ public final class RelayCodec {
           write(out, bulletin.side()).logId(bulletin.mark());
           out.flag(bulletin.disputed()).flag(bulletin.room().mostAreShort());
           out.flag(bulletin.room().cannotStore()).int64(bulletin.atNanos());
+          out.number(bulletin.unheardNanos());
         });
   }
 
@@ -209,7 +232,8 @@ public final class RelayCodec {
                 in.logId(),
                 in.flag(),
                 new RegionRoom(in.flag(), in.flag()),
-                in.int64()));
+                in.int64(),
+                in.hasMore() ? span(in) : 0));
   }
 
   static WireWriter write(WireWriter out, Side side) {

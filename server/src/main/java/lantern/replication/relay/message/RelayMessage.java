@@ -8,6 +8,7 @@ import lantern.base.log.LogId;
 import lantern.base.log.Room;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
+import lantern.replication.relay.message.Ranges.Range;
 import lantern.replication.relay.message.WanMessage.Piece;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,26 @@ public sealed interface RelayMessage {
    *     lantern.replication.relay.pull.Reassembly}
    */
   record Held(LaneId lane, Epoch epoch, long guard, Piece piece) implements OfLane {}
+
+  /** Asks for {@link Admitted}. */
+  record AskAdmitted(LaneId lane) implements OfLane {}
+
+  /**
+   * What the sender has pulled of a lane. See {@link lantern.replication.relay.pull.Admissions}.
+   *
+   * @param throughPosition as things stand, it will store no other entry from pieces up to here
+   * @param admitted the positions that it has counted as new to the region
+   * @param uncounted those that it has stored from pieces, and has yet to count
+   * @param inherited the offsets that it got as a neighbour's pieces
+   */
+  record Admitted(
+      LaneId lane,
+      Epoch epoch,
+      long throughPosition,
+      List<Range> admitted,
+      List<Range> uncounted,
+      List<Range> inherited)
+      implements OfLane {}
 
   /** Asks for entries to replace damaged ones. */
   record Fetch(LaneId lane, LogId newest, long position) implements OfLane {}

@@ -176,7 +176,7 @@ public final class WanCodec {
   }
 
   /** Each offset is given as its distance from the one before. */
-  private static WireWriter write(WireWriter out, List<Range> ranges) {
+  static WireWriter write(WireWriter out, List<Range> ranges) {
     long at = 0;
     out.number(ranges.size());
     for (var range : ranges) {
@@ -186,7 +186,7 @@ public final class WanCodec {
     return out;
   }
 
-  private static List<Range> ranges(WireReader in) {
+  static List<Range> ranges(WireReader in) {
     var ranges = new ArrayList<Range>();
     long at = 0;
     for (int left = in.below(MAX_RANGES + 1); left > 0; left--) {

@@ -62,6 +62,7 @@ public final class Intake {
   private final Duty duty;
   private final Bulletins bulletins;
   private final RelayCounters tally;
+  private final Admissions admissions;
   private final Reassembly reassembly;
   private final Handoff handoff;
   private final Takeover takeover;
@@ -89,7 +90,9 @@ public final class Intake {
     this.duty = duty;
     this.bulletins = bulletins;
     this.tally = tally;
-    this.reassembly = new Reassembly(localLane, tally, new PullWindow(context), context.pace());
+    this.admissions = new Admissions(context, localLane, tally, nowNanos);
+    this.reassembly =
+        new Reassembly(localLane, tally, admissions, new PullWindow(context), context.pace());
     this.handoff = new Handoff(context, reassembly);
     this.takeover = new Takeover(context.neighbourhood());
     this.reunitedAtNanos = nowNanos;
@@ -101,6 +104,10 @@ public final class Intake {
 
   public Reassembly reassembly() {
     return reassembly;
+  }
+
+  public Admissions admissions() {
+    return admissions;
   }
 
   public void setWithinReach(boolean isWithinReach) {
@@ -167,11 +174,13 @@ public final class Intake {
         .fit(puller == null ? 0 : puller.bytesPerRoundTrip(), reassembly.heldBytes());
     copier.follow(isPulling() ? null : neighbour, nowNanos);
     handoff.give(duty.claim(), peers, nowNanos);
+    admissions.tick(peers, duty.claim() == Claim.PULLER, nowNanos);
   }
 
   public void stop(long nowNanos) {
     closePuller(nowNanos);
     reassembly.window().repay();
+    admissions.forget();
     copier.stop(nowNanos);
   }
 
@@ -244,6 +253,7 @@ public final class Intake {
         disputer == null ? own : disputer.status().mark(),
         disputer != null || localLane.isDisputed(),
         new RegionRoom(neighbourhood.areMostDisksShort(), candidacy.cannotStore(nowNanos)),
-        nowNanos);
+        nowNanos,
+        neighbourhood.majorityUnheardNanos(nowNanos));
   }
 }

@@ -1,8 +1,11 @@
 package lantern.replication.relay.state;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.Service;
@@ -24,6 +27,9 @@ final class HangUps {
   private final Network network;
   private final List<Redial> redials = new ArrayList<>();
 
+  /** Those that have refused the dial, and have not been heard since. */
+  private final Set<ReplicaId> dead = new HashSet<>();
+
   HangUps(Network network) {
     this.network = network;
   }
@@ -34,9 +40,16 @@ final class HangUps {
 
   void heard(Neighbour neighbour) {
     for (var it : redials) if (it.neighbour.id().equals(neighbour.id())) it.link.close();
+    redials.removeIf(it -> it.neighbour.id().equals(neighbour.id()));
+    dead.remove(neighbour.id());
+  }
+
+  boolean isDead(ReplicaId id) {
+    return dead.contains(id);
   }
 
   void tick(long nowNanos) {
+    for (var it : redials) if (it.link.isClosed()) dead.add(it.neighbour.id());
     for (var it : redials) if (it.isOver(nowNanos)) it.link.close();
     redials.removeIf(it -> it.link.isClosed());
   }

@@ -10,6 +10,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.log.RegionRoom;
+import lantern.base.log.ReportTimes;
 import lantern.base.settings.HomeSettings;
 import lantern.replication.history.Lineage;
 import lantern.replication.history.Mandates;
@@ -70,7 +71,7 @@ public interface HomeLanes {
    *
    * @param shown how far the region shows the lane. Only the epoch and the position count.
    */
-  void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos);
+  void heard(Region region, LaneId lane, LogId shown, RegionRoom room, ReportTimes times, long nowNanos);
 
   /** Some replica of another region shows the lane through this entry, in whatever epoch. */
   void heardOfEpoch(LaneId lane, LogId shown);

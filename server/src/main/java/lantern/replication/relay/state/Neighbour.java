@@ -43,6 +43,11 @@ public final class Neighbour {
     return link;
   }
 
+  /** How long ago the last bytes that have come from it were sent. */
+  long unheardNanos(long nowNanos) {
+    return link.silenceNanos(nowNanos) + link.behindNanos();
+  }
+
   boolean hearsMajority() {
     return status.hearsMajority();
   }

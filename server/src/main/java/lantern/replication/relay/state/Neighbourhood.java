@@ -4,10 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
@@ -116,6 +119,24 @@ public final class Neighbourhood {
     return side;
   }
 
+  /**
+   * How long ago most voters had last spoken, by when their words were sent. No pause of this
+   * replica's excuses any of it. Zero if its side is no majority.
+   */
+  public long majorityUnheardNanos(long nowNanos) {
+    if (!side.isMajority()) return 0;
+    var latestFirst = new ArrayList<>(heard.values());
+    latestFirst.sort(Comparator.comparingLong(it -> it.unheardNanos(nowNanos)));
+    var spoken = new HashSet<>(Set.of(self));
+    long nanos = 0;
+    for (var neighbour : latestFirst) {
+      if (home.areMostVoters(spoken::contains)) break;
+      spoken.add(neighbour.id());
+      nanos = Math.max(0, neighbour.unheardNanos(nowNanos));
+    }
+    return nanos;
+  }
+
   /** False just after a start or a pause, when not hearing a neighbour proves nothing. */
   public boolean isSettled() {
     return settled;
@@ -130,6 +151,11 @@ public final class Neighbourhood {
     return heardAtNanos.get(id) instanceof Long atNanos
         && !heard.containsKey(id)
         && nowNanos - atNanos < withinNanos;
+  }
+
+  /** The same, unless it was a puller and its host has refused a connection since. */
+  public boolean mayRunUnheard(ReplicaId id, long withinNanos, long nowNanos) {
+    return isBrieflySilent(id, withinNanos, nowNanos) && !hangUps.isDead(id);
   }
 
   /**

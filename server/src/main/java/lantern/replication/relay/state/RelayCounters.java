@@ -24,15 +24,20 @@ public final class RelayCounters {
     bytesRepeated += repeatedBytes;
   }
 
+  /** Bytes that were counted as received prove to have reached a neighbour too. */
+  public void repeated(long bytes) {
+    bytesRepeated += bytes;
+  }
+
   /** The start of an entry has arrived for a second time. */
   public void receivedAgain(int events) {
     eventsReceived += Math.max(0, events);
   }
 
   /** An entry whose pieces have been counted is new to the region. */
-  public void assembled(Entry entry) {
-    eventsReceived += entry.eventCount();
-    admitted(entry);
+  public void assembled(int events) {
+    eventsReceived += events;
+    eventsAdmitted += events;
   }
 
   public void routeChanged() {

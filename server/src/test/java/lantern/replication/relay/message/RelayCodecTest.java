@@ -29,7 +29,7 @@ class RelayCodecTest {
   private static final Entry ENTRY = Pair.after(Entry.NONE, 10);
   private static final Side SIDE = new Side(true, 2, ID);
   private static final List<Bulletin> SEEN =
-      List.of(new Bulletin(REGION, ID, SIDE, ENTRY.logId(), true, new RegionRoom(true, false), -5));
+      List.of(new Bulletin(REGION, ID, SIDE, ENTRY.logId(), true, new RegionRoom(true, false), -5, 3));
 
   private static final List<RelayMessage> MESSAGES =
       List.of(
@@ -55,6 +55,14 @@ class RelayCodecTest {
                       Lineage.NONE.with(ENTRY)))),
           new RelayMessage.Held(
               LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
+          new RelayMessage.AskAdmitted(LANE),
+          new RelayMessage.Admitted(
+              LANE,
+              ENTRY.epoch(),
+              Offsets.END,
+              List.of(new Ranges.Range(1, 4), new Ranges.Range(6, 7)),
+              List.of(new Ranges.Range(7, 9)),
+              List.of()),
           new RelayMessage.Clear(List.of(REGION)),
           new RelayMessage.Call(2),
           new RelayMessage.Answer(2),

@@ -35,6 +35,6 @@ class BulletinsTest {
     var side = new Side(isMajority, isMajority ? 2 : 1, puller);
     var room = new RegionRoom(false, false);
     return new Bulletin(
-        new Region("sydney"), puller, side, Entry.NONE.logId(), false, room, atNanos);
+        new Region("sydney"), puller, side, Entry.NONE.logId(), false, room, atNanos, 0);
   }
 }

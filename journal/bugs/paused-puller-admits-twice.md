@@ -1,0 +1,22 @@
+# After a puller's pause, events were admitted twice and no repeat was counted
+
+**Found by** a model that was testing faults of networks on real processes.
+
+**How it showed.** Sydney's puller stood still for 0.6 s, twice. Lisbon stored 13,984 events. Sydney admitted 14,547 as new, and counted 0 repeated bytes. A split of 3 s did the same. No subscriber got an event twice.
+
+**Cause.** The standby took the lane, and asked for what the running replicas lacked. The old puller woke, and stored the same entries from its socket. Each judged a repeat only against its own copy.
+
+**Fix.** The successor leaves its first entries uncounted until it can ask the other. [The design](../../design/relay.md#counting-second-copies) has the rules.
+
+| Other option | Why not |
+|---|---|
+| The old puller stores nothing after a pause | It does not know of a split for 400 ms, and has counted by then |
+| Every puller counts an entry once its neighbours have it | Resting neighbours report every 2 s, so the counters would always be late. Prompt answers would add packets to every entry |
+| Count at once, and withhold as many later events on finding an overlap | The count stays wrong while the lane is quiet |
+| Wait for as long as a neighbour is silent | The counters would stand still for a minute whenever a machine vanished |
+
+**What the simulator added.** A trial judge required that no two running replicas had admitted one position. It broke in 4 of about 80 seeds, since the first design asked only neighbours that had been seen with the duty. A replica that has just started has seen none, and two may replace the same puller while apart. Now all who are silent at a takeover are asked. The judge then broke in 2 of 150 seeds. The one that was traced had taken a hang-up for a death, behind a one-way cut. Now only a refused connection is one, and all six seeds pass.
+
+That judge was not kept. The design has limits, such as two pullers that stay apart for long. Random faults overlap so much that an excuse for those would cover almost every case.
+
+**Test.** `CountersTest` pauses and splits pullers for 0.45 to 10 s. The region's admitted events must equal the home's, and its repeated bytes must equal those that the simulated network delivered twice.
