@@ -321,8 +321,17 @@ test('no stall excuses a wrong answer', () => {
 
 test('what a new home writes for itself counts against no scene', () => {
   const marked: Doctor = ({ run, census }) => {
-    run.censuses.unshift({ ...census, after: FORMING, at: 0, stored: 0, received: 0, admitted: 0, receivedBytes: 0 });
-    for (const it of run.censuses) set(it, { received: it.received + 11, admitted: it.admitted + 11 });
+    run.censuses.unshift({
+      ...census,
+      after: FORMING,
+      at: 0,
+      stored: 0,
+      received: 0,
+      admitted: 0,
+      receivedBytes: 0,
+    });
+    for (const it of run.censuses)
+      set(it, { received: it.received + 11, admitted: it.admitted + 11 });
   };
   assert.equal(exitCode(verdictsAfter(marked), true), 0);
 });

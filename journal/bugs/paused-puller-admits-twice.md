@@ -15,7 +15,7 @@
 | Count at once, and withhold as many later events on finding an overlap | The count stays wrong while the lane is quiet |
 | Wait for as long as a neighbour is silent | The counters would stand still for a minute whenever a machine vanished |
 
-**What the simulator added.** A trial judge required that no two running replicas had admitted one position. It broke in 4 of about 80 seeds, since the first design asked only neighbours that had been seen with the duty. A replica that has just started has seen none, and two may replace the same puller while apart. Now all who are silent at a takeover are asked. The judge then broke in 2 of 150 seeds. The one that was traced had taken a hang-up for a death, behind a one-way cut. Now only a refused connection is one, and all six seeds pass.
+**What the simulator added.** A trial judge required that no two running replicas had admitted one position. It broke in 4 of about 80 seeds, since the first design asked only neighbours that had been seen with the duty. A replica that has just started has seen none, and two may replace the same puller while apart. Now all who are silent at a takeover are asked. The judge then broke in 2 of 150 seeds. The one that was traced had taken a hang-up for a death, behind a one-way cut. Now only a refused connection is one, and both seeds passed.
 
 That judge was not kept. The design has limits, such as two pullers that stay apart for long. Random faults overlap so much that an excuse for those would cover almost every case.
 

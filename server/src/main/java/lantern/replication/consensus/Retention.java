@@ -128,7 +128,8 @@ public final class Retention {
    * A region, or the home itself, has a lane through this position. What it has past the end of
    * this log may be a branch that the home has lost, so that does not count.
    */
-  void heard(Region region, int lane, long position, RegionRoom room, ReportTimes times, long nowNanos) {
+  void heard(
+      Region region, int lane, long position, RegionRoom room, ReportTimes times, long nowNanos) {
     var receipts = receiptsOf(lane, nowNanos).get(region);
     long held = Math.min(position, lanes.get(lane).log().last().position());
     if (receipts != null) receipts.heard(held, room, times, nowNanos);

@@ -266,7 +266,13 @@ public final class Pair {
     public void dispute(LaneId lane, LogId theirs, long nowNanos) {}
 
     @Override
-    public void heard(Region region, LaneId lane, LogId shown, RegionRoom room, ReportTimes times, long nowNanos) {}
+    public void heard(
+        Region region,
+        LaneId lane,
+        LogId shown,
+        RegionRoom room,
+        ReportTimes times,
+        long nowNanos) {}
 
     @Override
     public void heardOfEpoch(LaneId lane, LogId shown) {}

@@ -108,7 +108,8 @@ public final class Admissions {
     var awaited = new HashSet<ReplicaId>();
     uncounted.values().forEach(it -> awaited.addAll(it.awaited));
     for (Peer peer : peers.all())
-      if (awaited.contains(peer.id())) new AskAdmitted(localLane.id()).sendOn(peer.link(), nowNanos);
+      if (awaited.contains(peer.id()))
+        new AskAdmitted(localLane.id()).sendOn(peer.link(), nowNanos);
   }
 
   /**
@@ -142,7 +143,8 @@ public final class Admissions {
       var entry = uncounted.get(position);
       if (entry == null || !entry.awaited.contains(from)) continue;
       boolean isTheirs =
-          counted.contains(position) || (waiting.contains(position) && (yields || !entry.isAssembled));
+          counted.contains(position)
+              || (waiting.contains(position) && (yields || !entry.isAssembled));
       if (isSameHistory && isTheirs) {
         uncounted.remove(position);
         countSecondCopy(entry.events, without(entry.crossed, handedOver));

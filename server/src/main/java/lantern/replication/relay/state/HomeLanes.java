@@ -71,7 +71,8 @@ public interface HomeLanes {
    *
    * @param shown how far the region shows the lane. Only the epoch and the position count.
    */
-  void heard(Region region, LaneId lane, LogId shown, RegionRoom room, ReportTimes times, long nowNanos);
+  void heard(
+      Region region, LaneId lane, LogId shown, RegionRoom room, ReportTimes times, long nowNanos);
 
   /** Some replica of another region shows the lane through this entry, in whatever epoch. */
   void heardOfEpoch(LaneId lane, LogId shown);

@@ -29,7 +29,8 @@ class RelayCodecTest {
   private static final Entry ENTRY = Pair.after(Entry.NONE, 10);
   private static final Side SIDE = new Side(true, 2, ID);
   private static final List<Bulletin> SEEN =
-      List.of(new Bulletin(REGION, ID, SIDE, ENTRY.logId(), true, new RegionRoom(true, false), -5, 3));
+      List.of(
+          new Bulletin(REGION, ID, SIDE, ENTRY.logId(), true, new RegionRoom(true, false), -5, 3));
 
   private static final List<RelayMessage> MESSAGES =
       List.of(
