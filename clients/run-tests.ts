@@ -6,10 +6,10 @@ import { run } from 'node:test';
 import { spec } from 'node:test/reporters';
 
 /** The files that take minutes, longest first. The others follow by name. */
-const LONGEST =
-  `outbox-mistakes outbox outbox-migrations outbox-clocks forming outbox-owners install
-  outbox-lag console seals residency outbox-strangers keeping outbox-deletions browser random-restores
-  outbox-recipe revoking api moving outbox-rights outbox-blind-spots outbox-claims`.split(/\s+/);
+const LONGEST = `held-bytes outbox-mistakes outbox outbox-migrations restores guides load-generator
+  rollout support-doubts outbox-clocks forming outbox-owners install outbox-lag console seals
+  residency outbox-moves outbox-strangers keeping outbox-deletions browser random-restores
+  outbox-recipe revoking cluster api stale-snapshots outbox-rights`.split(/\s+/);
 
 const rank = (file: string) =>
   LONGEST.indexOf(basename(file, '.test.ts')) + 1 || LONGEST.length + 1;

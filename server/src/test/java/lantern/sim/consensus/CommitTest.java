@@ -46,11 +46,12 @@ class CommitTest {
     world.author.publish(first, List.of(world.author.draft(topic)), _ -> {});
     world.requireProgress(others);
     var second = others.stream().filter(world.leaders(lane)::contains).findFirst().orElseThrow();
-    second.kill();
+    // What the second has sent to the first must never arrive: that would mend the tail.
+    world.isolate(List.of(second));
     world.requireProgress(others.stream().filter(it -> it != second).toList());
     heal.run();
 
-    world.settle();
+    world.requireProgress(world.machines.stream().filter(it -> it != second).toList());
   }
 
   @Test
