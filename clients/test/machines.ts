@@ -17,6 +17,9 @@ const freePorts = async (): Promise<Ports> => ({
   admin: await freePort(),
 });
 
+/** The machine `lisbon-1.new` runs the replica `lisbon-1`, at other addresses. */
+const listed = (machine: string) => machine.split('.')[0] as string;
+
 export class Machines {
   readonly #running = new Map<string, { child: ChildProcess; log: string }>();
 
@@ -46,7 +49,7 @@ export class Machines {
       const [client, peer, admin] = (['client', 'peer', 'admin'] as const).map((use) =>
         this.#address(id, use),
       );
-      regions[region] = [...(regions[region] ?? []), { id, client, peer, admin }];
+      regions[region] = [...(regions[region] ?? []), { id: listed(id), client, peer, admin }];
     }
     const open = { auth: 'none', client_tls: 'none', peer_tls: 'none' };
     const config = { ...(cluster && { cluster }), ...open, regions };
@@ -55,11 +58,22 @@ export class Machines {
 
   /** Waits until its admin port answers. */
   async start(id: string, { config = 'lantern.yaml', flags = [] as string[], env = {} } = {}) {
-    const child = spawn(
-      LAUNCHER,
-      ['serve', '--config', config, '--replica', id, '--data', id, ...flags],
-      { cwd: this.folder, env: { ...ENV, CACHE_DIRECTORY: join(this.folder, 'cache'), ...env } },
-    );
+    const words = ['serve', '--config', config, '--replica', listed(id), '--data', id, ...flags];
+    await this.#launch(id, words, env);
+  }
+
+  /** Runs a gateway of its region on that machine. */
+  async startGateway(id: string, config: string): Promise<void> {
+    const [client, admin] = [this.#address(id, 'client'), this.#address(id, 'admin')];
+    const words = `gateway --config ${config} --region ${id.split('-')[0]} --client ${client} --admin ${admin}`;
+    await this.#launch(id, words.split(' '), {});
+  }
+
+  async #launch(id: string, words: string[], env: object): Promise<void> {
+    const child = spawn(LAUNCHER, words, {
+      cwd: this.folder,
+      env: { ...ENV, CACHE_DIRECTORY: join(this.folder, 'cache'), ...env },
+    });
     const running = { child, log: '' };
     for (const output of [child.stdout, child.stderr]) {
       output.on('data', (text) => {
@@ -73,6 +87,10 @@ export class Machines {
   async kill(id: string): Promise<void> {
     const running = this.#running.get(id);
     if (running) await end(running.child, 'SIGKILL');
+  }
+
+  signal(id: string, signal: NodeJS.Signals): void {
+    this.#running.get(id)?.child.kill(signal);
   }
 
   async wipe(id: string): Promise<void> {

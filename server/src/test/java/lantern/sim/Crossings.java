@@ -100,7 +100,7 @@ final class Crossings {
   Crossings(World world, Silences silences) {
     this.world = world;
     this.silences = silences;
-    this.newestSentAtNanos = new long[world.machines.size()][world.machines.size()];
+    this.newestSentAtNanos = new long[world.hostNumbers()][world.hostNumbers()];
     world.topology.lanes().forEach(lane -> lanes.put(Inspection.keyOf(lane), lane));
   }
 

@@ -21,9 +21,6 @@ import lantern.slices.message.Census;
 
 /** A gateway's host. It has no disk. */
 public final class GatewayHost extends Host {
-  /** The config file for its next start, if that is not the world's. */
-  public Topology ownFile;
-
   private Run process;
 
   GatewayHost(World world, int number, Region region) {
@@ -63,7 +60,7 @@ public final class GatewayHost extends Host {
 
   /** The replica that it uses, or null. */
   public Machine upstream() {
-    return process == null ? null : report().replica().map(world::machine).orElse(null);
+    return process == null ? null : report().replica().map(this::find).orElse(null);
   }
 
   private static final class Run extends Program {
@@ -73,7 +70,7 @@ public final class GatewayHost extends Host {
 
     Run(GatewayHost host) {
       super(host);
-      topology = (host.ownFile == null ? world.topology : host.ownFile).copy();
+      topology = host.file().copy();
       upstream =
           Upstream.ofGateway(upstreamParts(topology), host.region, () -> Census.NONE, nowNanos());
       topics = new ServedTopics(this::nowNanos, upstream);
@@ -107,6 +104,11 @@ public final class GatewayHost extends Host {
     @Override
     public boolean keeps(Region home) {
       return topology.residency().allows(host.region, home);
+    }
+
+    @Override
+    boolean isFenced() {
+      return upstream.isFenced();
     }
 
     @Override

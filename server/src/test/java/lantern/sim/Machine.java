@@ -16,6 +16,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.log.Room;
 import lantern.node.replica.CopyAges;
 import lantern.node.replica.HomeNotes;
+import lantern.replication.fence.FenceMemory;
 import lantern.storage.disk.SimulatedDisk;
 
 /** A replica's host: a disk, a clock, and the process when one runs. */
@@ -24,12 +25,17 @@ public final class Machine extends Host {
   private static final long AILING_NANOS = MILLISECONDS.toNanos(250);
 
   /** A copy of a disk. */
-  public record Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {
+  public record Snapshot(
+      Map<String, byte[]> files, Map<String, Long> births, long markedToken, FenceMemory fence) {
+    public Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {
+      this(files, births, markedToken, FenceMemory.NONE);
+    }
+
     /** What is left when this is copied over another, and nothing is deleted. */
     public Snapshot over(Snapshot under) {
       var mixed = new TreeMap<>(under.files);
       mixed.putAll(files);
-      return new Snapshot(mixed, births, markedToken);
+      return new Snapshot(mixed, births, markedToken, fence);
     }
   }
 
@@ -40,9 +46,6 @@ public final class Machine extends Host {
 
   /** Null while down. */
   public Instance process;
-
-  /** The config file for its next start, if that is not the world's. */
-  public Topology ownFile;
 
   /** How far its wall clock is behind the others'. */
   public long wallBehindMillis;
@@ -75,6 +78,20 @@ public final class Machine extends Host {
   /** It is new or has lost data, and has not yet been confirmed in every lane. */
   boolean diskIsBad = true;
 
+  /** Its disk has been put back to a snapshot or a backup at some time. */
+  boolean wasRestored;
+
+  /** Its home has been given other machines. */
+  boolean isOld;
+
+  /** How often its home had been given other machines when this one was set up. */
+  int generation;
+
+  /** It runs without {@code --form}, whatever the others do. */
+  boolean awaitsOrder;
+
+  FenceMemory fenceOnDisk = FenceMemory.NONE;
+
   private final List<Runnable> waitingForDisk = new ArrayList<>();
   private int diskHangs;
   private List<CopyAges.Age> copyAges = List.of();
@@ -92,10 +109,6 @@ public final class Machine extends Host {
     return process;
   }
 
-  Topology file() {
-    return ownFile == null ? world.topology : ownFile;
-  }
-
   /** From its next start, its config file lists only these replicas in its own region. */
   public Machine listing(List<Machine> replicas) {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
@@ -105,10 +118,9 @@ public final class Machine extends Host {
     return this;
   }
 
-  /** Its process takes up the replicas that its config file now lists, with no restart. */
-  public void relist() {
-    var running = process;
-    running.input(() -> running.topology.become(file(), running.nowNanos()));
+  boolean hasCommittedItsHome() {
+    return logs.entrySet().stream()
+        .anyMatch(it -> it.getKey().home().equals(region) && it.getValue().committedThrough() > 0);
   }
 
   public boolean isUp() {
@@ -131,6 +143,7 @@ public final class Machine extends Host {
       process = new Instance(this);
       process.replica.copyAges().recall(copyAges);
       process.replica.notes().recall(notes);
+      process.replica.fence().recall(fenceOnDisk, nowNanos());
     } catch (IOException refusal) {
       world.trace(this + " refuses its folder: " + refusal.getMessage());
       world.count("starts refused");
@@ -169,7 +182,7 @@ public final class Machine extends Host {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.marker.token);
+    return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.marker.token, fenceOnDisk);
   }
 
   /** As {@link #restoreDataVolume}, but the system disk shows nothing either. */
@@ -184,12 +197,12 @@ public final class Machine extends Host {
    */
   public Machine restoreDataVolume(Snapshot snapshot) {
     if (disk.marker.token == restoredToken) disk.marker.token = 0;
-    return replaceDisk(() -> disk.volume.revert(snapshot.files, snapshot.births));
+    return putBack(snapshot, () -> disk.volume.revert(snapshot.files, snapshot.births));
   }
 
   /** The files are copied back from a backup, and so is the marker. */
   public Machine restore(Snapshot snapshot) {
-    replaceDisk(() -> disk.volume.restore(snapshot.files));
+    putBack(snapshot, () -> disk.volume.restore(snapshot.files));
     disk.rollbackGuard.clear(); // As on a new machine, so that only the folder shows the copy.
     disk.marker.token = restoredToken = snapshot.markedToken;
     return this;
@@ -251,10 +264,23 @@ public final class Machine extends Host {
     else step.run();
   }
 
+  @Override
+  public String toString() {
+    return isOld ? id + " (old " + generation + ")" : id.name();
+  }
+
+  private Machine putBack(Snapshot snapshot, Runnable replacement) {
+    replaceDisk(replacement);
+    fenceOnDisk = snapshot.fence;
+    wasRestored = true;
+    return this;
+  }
+
   private Machine replaceDisk(Runnable replacement) {
     kill();
     copyAges = List.of();
     notes = List.of();
+    fenceOnDisk = FenceMemory.NONE;
     wasReplaced = true;
     diskIsBad = true;
     wasHarmed = true;

@@ -27,7 +27,7 @@ public final class Orders {
   }
 
   void started(Instance process) {
-    if (!areWaived) return;
+    if (!areWaived || process.machine.awaitsOrder) return;
     ordered.add(process);
     process.replica.formWithNoOrder();
   }
@@ -42,7 +42,11 @@ public final class Orders {
   }
 
   public void giveWithItsOwnFile(Machine machine) {
-    give(machine.file(), false, machine);
+    giveWithItsOwnFile(machine, false);
+  }
+
+  public void giveWithItsOwnFile(Machine machine, boolean acceptsLoss) {
+    give(machine.file(), acceptsLoss, machine);
   }
 
   private Optional<String> give(Topology file, boolean acceptsLoss, Machine to) {

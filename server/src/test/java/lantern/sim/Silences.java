@@ -43,7 +43,6 @@ final class Silences {
 
   private final World world;
   private final List<Region> regions;
-  private final int[] regionOf;
   private final Instance[] processes;
   private final Map<LanePath, Polling> pollings = new HashMap<>();
 
@@ -61,10 +60,9 @@ final class Silences {
   private final long[] troubledAtNanos;
 
   Silences(World world) {
-    int machines = world.machines.size();
+    int machines = world.hostNumbers();
     this.world = world;
     this.regions = world.topology.regions();
-    this.regionOf = world.machines.stream().mapToInt(it -> regions.indexOf(it.region)).toArray();
     this.processes = new Instance[machines];
     this.latenesses = new Lateness[machines][machines];
     for (var row : latenesses) Arrays.setAll(row, _ -> new Lateness());
@@ -83,7 +81,7 @@ final class Silences {
 
   void noteFailure(Machine machine) {
     failedAtNanos[machine.number] = world.time.nowNanos();
-    troubledAtNanos[regionOf[machine.number]] = world.time.nowNanos();
+    troubledAtNanos[regionOf(machine)] = world.time.nowNanos();
   }
 
   void heardNeighbour(Machine from, Machine to) {
@@ -97,11 +95,11 @@ final class Silences {
   void heardDatagram(Machine from, Machine to, long leftAtNanos) {
     noteSilence(from, to);
     // This ends its region's quiet, which may have silenced a neighbour since the last survey.
-    long quietSinceNanos = regionHeardAtNanos[regionOf[from.number]][to.number];
+    long quietSinceNanos = regionHeardAtNanos[regionOf(from)][to.number];
     if (world.time.nowNanos() - quietSinceNanos > WITNESSED_SILENCE_NANOS)
-      world.in(regionOf[from.number]).forEach(neighbour -> noteSilence(neighbour, to));
+      world.in(regionOf(from)).forEach(neighbour -> noteSilence(neighbour, to));
     latenesses[from.number][to.number].heard(leftAtNanos, world.time.nowNanos());
-    regionHeardAtNanos[regionOf[from.number]][to.number] = world.time.nowNanos();
+    regionHeardAtNanos[regionOf(from)][to.number] = world.time.nowNanos();
   }
 
   /** A datagram has brought a puller's word on a lane to a source, which owes it adverts. */
@@ -166,7 +164,8 @@ final class Silences {
 
   private void survey() {
     long nowNanos = world.time.nowNanos();
-    for (var from : world.machines) {
+    var machines = world.everyMachine();
+    for (var from : machines) {
       var process = from.process;
       boolean isSame = process != null && process == processes[from.number];
       boolean isAway = !isSame || process.isPaused();
@@ -175,7 +174,7 @@ final class Silences {
       if (isFrozen) frozenAtNanos[from.number] = nowNanos;
       if (!isSame) diedAtNanos[from.number] = nowNanos;
       processes[from.number] = process;
-      for (var to : world.machines) {
+      for (var to : machines) {
         var path = world.wires.path(from, to);
         boolean isFaulty =
             path.cuts > 0
@@ -184,7 +183,7 @@ final class Silences {
                 || isFull(path.bottleneck)
                 || isFull(path.egress);
         if (from.region.equals(to.region)) {
-          if (isFaulty || isAway) troubledAtNanos[regionOf[from.number]] = nowNanos;
+          if (isFaulty || isAway) troubledAtNanos[regionOf(from)] = nowNanos;
         } else {
           if (isAway && process != null) sentDatagram(from, to);
           if (isFaulty)
@@ -207,7 +206,7 @@ final class Silences {
     }
     long lateNanos = latenesses[from.number][to.number].nanos(nowNanos);
     if (lateNanos <= WITNESSED_SILENCE_NANOS) return;
-    long regionQuietNanos = nowNanos - regionHeardAtNanos[regionOf[from.number]][to.number];
+    long regionQuietNanos = nowNanos - regionHeardAtNanos[regionOf(from)][to.number];
     boolean isSilent = lateNanos > SILENCE_NANOS || regionQuietNanos > WITNESSED_SILENCE_NANOS;
     if (isSilent && isFaulty(from, to))
       silentUntilNanos[from.number][to.number] = toldAtNanos(from, to);
@@ -216,6 +215,10 @@ final class Silences {
     boolean hasFrozen = nowNanos - frozenAtNanos[from.number] < LEASE_NANOS;
     if (isReportedGone && (isFaulty(from, to) || !hasFrozen))
       givenUpUntilNanos[from.number][to.number] = toldAtNanos(from, to);
+  }
+
+  private int regionOf(Machine machine) {
+    return regions.indexOf(machine.region);
   }
 
   private boolean isFaulty(Machine from, Machine to) {

@@ -31,13 +31,16 @@ public final class Viewer implements Outlet {
 
   private final World world;
   private final List<Topic> topics;
-  private final List<? extends Host> hosts;
+  private final List<Host> hosts;
   private final Map<Topic, Cursor> cursors = new HashMap<>();
   private final Set<Topic> subscribed = new HashSet<>();
   private final Map<Region, Seal> seals = new LinkedHashMap<>();
 
   /** The homes whose seals this connection has been given. */
   private final Set<Region> sealed = new HashSet<>();
+
+  /** The topics whose values this connection has been sent. */
+  private final Set<Topic> valued = new HashSet<>();
 
   /** Null unless it watches its topics' values. */
   private final WatchPace pace;
@@ -56,7 +59,7 @@ public final class Viewer implements Outlet {
     this.pace = pace;
     this.world = world;
     this.topics = topics;
-    this.hosts = hosts;
+    this.hosts = new ArrayList<>(hosts);
     if (!hosts.isEmpty()) keepConnected();
   }
 
@@ -77,6 +80,11 @@ public final class Viewer implements Outlet {
     return new Cursor(truth.last().epoch(), truth.head(topic)).equals(cursors.get(topic));
   }
 
+  /** If it may use a replaced home's old machines, it may use the new ones too. */
+  void alsoUse(Replacement replacement) {
+    if (hosts.containsAll(replacement.old)) hosts.addAll(replacement.fresh);
+  }
+
   /** It connects again by itself, perhaps to another region. */
   void disconnect() {
     if (session == null) return;
@@ -88,6 +96,7 @@ public final class Viewer implements Outlet {
   public void detach() {
     session = null;
     subscribed.clear();
+    valued.clear();
   }
 
   void stall(boolean stalled) {
@@ -115,7 +124,7 @@ public final class Viewer implements Outlet {
 
   private void keepConnected() {
     world.time.after(RETRY_NANOS, this::keepConnected);
-    if (process != null && process.hasEnded()) disconnect();
+    if (process != null && (process.hasEnded() || process.isFenced())) disconnect();
     var next = session == null ? world.any(hosts).running() : null;
     if (next == null || next.isPaused() || !next.isReady()) return;
     attach(next, next.delivery().open(this, next.nowNanos()));
@@ -234,7 +243,13 @@ public final class Viewer implements Outlet {
           Judge.require(subscribed.add(topic), "a watch is answered once");
       case Frame.Latest latest -> {
         Judge.require(subscribed.contains(latest.topic()), "a watch is answered first");
-        ValueJudge.check(judge, cursors.put(latest.topic(), latest.at()), latest);
+        var held = cursors.put(latest.topic(), latest.at());
+        // One that moves to an old home which is not yet fenced is served as that home's client.
+        boolean hasMovedBack =
+            valued.add(latest.topic())
+                && held != null
+                && judge.isOfOlderMachines(latest.at().epoch(), held.epoch());
+        ValueJudge.check(judge, hasMovedBack ? null : held, latest);
         world.count(latest instanceof Frame.Value ? "values delivered" : "values missing");
       }
       case Frame.Failure failure -> {

@@ -38,13 +38,14 @@ public final class WatchedLog implements LaneLog {
   }
 
   private void showCommitted(Entry newest) {
+    machine.world.fenceJudge.committed(machine, lane);
     machine.world.sealJudge.committed(lane, newest);
     judge.committed(machine, lane, newest);
   }
 
   @Override
   public void append(Entry entry) {
-    judge.written(lane, entry);
+    judge.written(machine, lane, entry);
     machine.world.orders.written(machine, lane, entry);
     machine.world.sealJudge.written(entry);
     log.append(entry);

@@ -78,8 +78,16 @@ public final class Wires {
     return paths[from.number][to.number];
   }
 
+  /** Gives a new host the delays of another, and none of its faults. */
+  void layLike(Host model, Host host) {
+    for (int other = 0; other < paths.length; other++) {
+      paths[host.number][other].delayNanos = paths[model.number][other].delayNanos;
+      paths[other][host.number].delayNanos = paths[other][model.number].delayNanos;
+    }
+  }
+
   Link dial(Program from, ReplicaId peer, Service service) {
-    var end = new End(from, world.machine(peer), service);
+    var end = new End(from, from.host.find(peer), service);
     end.hasDialled = true;
     long handshakeNanos = 2 * path(from.host, end.remote).delayNanos;
     world.time.after(handshakeNanos, () -> end.connect(BACK_OFF_NANOS * 5));
@@ -230,9 +238,15 @@ public final class Wires {
       if (path(remote, process.host).cuts == 0) process.input(this::reset);
     }
 
+    private boolean isAdmitted() {
+      if (service == Service.FENCE) return true;
+      if (service != Service.GATEWAY && process.shuns(other.process)) return false;
+      return service == Service.ROLL_CALL || process.admits(other.process);
+    }
+
     private void read(byte[] frame) {
       if (frame.length == 0) reset();
-      if (!closed && service != Service.ROLL_CALL && !process.admits(other.process)) close();
+      if (!closed && !isAdmitted()) close();
       if (closed) return;
       heardAtNanos = process.nowNanos();
       if (remote instanceof Machine from && process.host instanceof Machine to)

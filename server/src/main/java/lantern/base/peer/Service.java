@@ -24,5 +24,8 @@ public enum Service {
   ROLL_CALL,
 
   /** Publishes on their way to a leader, so that they never queue behind copies of lanes. */
-  FORWARD
+  FORWARD,
+
+  /** Which homes have been replaced. The callee need not list the caller. */
+  FENCE
 }

@@ -73,8 +73,13 @@ final class Subscribers {
     }
   }
 
-  /** Sends away that many, but only a part at a time, since the rest may then be served in time. */
+  /**
+   * Sends away that many, but only a part at a time, since the rest may then be served in time. A
+   * fenced process sends them all.
+   */
   void dismissSome(long atMost) {
+    if (admission.isFenced.getAsBoolean())
+      dismiss(members.stream(), members.size(), ClientAdmission.Reason.NOT_READY);
     long count = Math.min(atMost, Math.ceilDiv(members.size(), DISMISS_ONE_IN));
     dismiss(members.stream(), count, ClientAdmission.Reason.BEHIND);
   }

@@ -15,7 +15,8 @@ public record ClusterView(
     List<RegionView> regions,
     List<BottleneckView> bottlenecks,
     List<Problem> problems,
-    UpgradeView upgrade) {
+    UpgradeView upgrade,
+    List<OldMachineView> oldMachines) {
   /**
    * @param wholeKeepers for each column; empty if the region has only one
    */
@@ -79,6 +80,7 @@ public record ClusterView(
         regions,
         bottlenecks,
         Diagnosis.of(regions, bottlenecks, at),
-        UpgradeView.of(regions));
+        UpgradeView.of(regions),
+        OldMachineView.of(regions));
   }
 }

@@ -30,6 +30,7 @@ import lantern.node.admin.ClusterView.Problem;
 import lantern.node.admin.ClusterView.RegionView;
 import lantern.node.admin.GatewayView.Standing;
 import lantern.node.admin.ReplicaState.Lane;
+import lantern.replication.fence.OldMachine;
 import lantern.storage.disk.GuardState;
 
 /** Says what is wrong and what to do. A region's replicas that say the same share one line. */
@@ -49,6 +50,7 @@ final class Diagnosis {
   static List<Problem> of(List<RegionView> regions, List<BottleneckView> bottlenecks, Instant now) {
     var everyone = regions.stream().flatMap(region -> region.states().stream()).toList();
     var diagnosis = new Diagnosis();
+    OldMachineView.of(regions).forEach(diagnosis::checkOldMachine);
     everyone.forEach(diagnosis::checkLanes);
     everyone.forEach(diagnosis::checkNames);
     regions.forEach(diagnosis::checkColumns);
@@ -91,6 +93,14 @@ final class Diagnosis {
                 new Problem(
                     found.getKey().region(), List.copyOf(found.getValue()), found.getKey().what()))
         .toList();
+  }
+
+  private void checkOldMachine(OldMachineView machine) {
+    if (!machine.has(OldMachine.State.RUNNING)) return;
+    note(
+        machine.home(),
+        machine.id(),
+        "is an old machine of a replaced home, and runs with no fence on its disk; if that lasts, stop it");
   }
 
   private void checkLanes(ReplicaState state) {

@@ -134,7 +134,8 @@ record Reading(
         SourceState.all(otherColumns),
         upgrade(),
         inForce.refusal().orElse(null),
-        inForce.pending());
+        inForce.pending(),
+        replica.oldMachines().stream().map(OldMachineView::of).toList());
   }
 
   private ReplicaState.Upgrade upgrade() {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources one for each other column
  * @param configRefusal why it has not taken up its changed config file
  * @param configPending what that file would delete, and so waits for an order
+ * @param oldMachines those of replaced homes, as far as it knows
  */
 public record ReplicaState(
     String replica,
@@ -60,7 +61,8 @@ public record ReplicaState(
     List<SourceState> sources,
     Upgrade upgrade,
     @Nullable String configRefusal,
-    List<String> configPending) {
+    List<String> configPending,
+    List<OldMachineView> oldMachines) {
 
   /** Older releases report none of these lists. */
   public ReplicaState {
@@ -71,6 +73,7 @@ public record ReplicaState(
     departedGateways = Objects.requireNonNullElse(departedGateways, List.of());
     bottlenecks = Objects.requireNonNullElse(bottlenecks, List.of());
     configPending = Objects.requireNonNullElse(configPending, List.of());
+    oldMachines = Objects.requireNonNullElse(oldMachines, List.of());
     sources = Objects.requireNonNullElse(sources, List.of());
     upgrade = Objects.requireNonNullElse(upgrade, Upgrade.OF_050);
     refused = Objects.requireNonNullElse(refused, List.of());

@@ -1,8 +1,11 @@
 package lantern.node.cli;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
 import static lantern.node.cli.Terminal.table;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -14,7 +17,9 @@ import lantern.node.admin.ClusterView;
 import lantern.node.admin.ClusterView.Problem;
 import lantern.node.admin.ClusterView.RegionView;
 import lantern.node.admin.GatewayView.Standing;
+import lantern.node.admin.OldMachineView;
 import lantern.node.admin.ReplicaState;
+import lantern.replication.fence.OldMachine.State;
 import lantern.storage.disk.GuardState;
 
 /** A cluster as text whose size follows the number of regions, not of replicas. */
@@ -32,6 +37,7 @@ final class StatusScreen {
             lags(view),
             bottlenecks(view.bottlenecks()),
             view.upgrade().hasFinished() ? "" : Terminal.oneLine(view.upgrade().describe()),
+            oldMachines(view.oldMachines()),
             guardsOnDataVolumes(view),
             problems(view.problems()))
         .filter(part -> !part.isEmpty())
@@ -145,6 +151,26 @@ final class StatusScreen {
     return table(List.of("BOTTLENECK", "NOW", "CAPACITY", "FEEDS NEED", "CARRIES"), rows)
         + rest(all, BOTTLENECKS_MAX)
         + "\nRates count compressed events, without headers and control messages.";
+  }
+
+  /** One row for each home that was replaced. */
+  private static String oldMachines(List<OldMachineView> all) {
+    if (all.isEmpty()) return "";
+    var states = List.of(State.FENCED, State.SILENT, State.RUNNING);
+    var rows =
+        all.stream()
+            .collect(groupingBy(OldMachineView::tenure, LinkedHashMap::new, toList()))
+            .values()
+            .stream()
+            .map(
+                its ->
+                    row("of " + its.getFirst().home(), states.stream().map(it -> idsIn(it, its))));
+    return table(row("OLD MACHINES", states.stream().map(State::name)), rows);
+  }
+
+  private static String idsIn(State state, List<OldMachineView> machines) {
+    var ids = machines.stream().filter(it -> it.has(state)).map(OldMachineView::id).toList();
+    return ids.isEmpty() ? "-" : names(ids);
   }
 
   private static String rest(List<?> all, int shown) {

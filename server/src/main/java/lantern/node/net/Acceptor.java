@@ -122,7 +122,7 @@ final class Acceptor {
           if (!channels.isOfCluster(greeting, host)) {
             // It hangs up once it has read this. A close from here could overtake the answer.
             answer(channel, greeting, _ -> _ -> {});
-          } else if (!greeting.isForKnownPurpose()) {
+          } else if (!greeting.isForKnownPurpose() || channels.tenures.refuses(greeting)) {
             channel.close();
           } else {
             admit(channel, greeting, isGateway);
@@ -146,7 +146,8 @@ final class Acceptor {
             self,
             channels.cluster,
             channels.homes(),
-            channels.inForce());
+            channels.inForce(),
+            channels.tenures.own().getAsLong());
     connection.send(answer.encode(), new byte[0]);
     connection.flush();
     return connection;
@@ -156,10 +157,7 @@ final class Acceptor {
     if (isGateway != greeting.isFromGateway()) {
       throw new WireReader.Malformed("it asks for a service that is not for its kind");
     }
-    boolean mayCall =
-        topology.has(greeting.from())
-            || greeting.isRollCall()
-            || greeting.purpose() == Greeting.IN_FORCE;
+    boolean mayCall = topology.has(greeting.from()) || greeting.needsNoListing();
     if (!isGateway && (!mayCall || greeting.from().equals(self))) {
       throw new WireReader.Malformed("it is not in this replica's config file");
     }

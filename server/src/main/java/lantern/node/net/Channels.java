@@ -37,6 +37,7 @@ final class Channels {
   final RecentRefusals<NetworkReport.Stranger> strangers =
       new RecentRefusals<>(NetworkReport.Stranger::advice);
   final Releases releases = new Releases();
+  volatile TenureCheck tenures = TenureCheck.NONE;
   private final Topology topology;
   private final List<Connection> unflushed = new ArrayList<>();
   private long complainAtNanos = System.nanoTime();
@@ -78,15 +79,16 @@ final class Channels {
     return false;
   }
 
-  /**
-   * A roll call, or a question of what is in force, must reach a machine whose config file is
-   * wrong.
-   */
   private boolean agreesOnLanes(Greeting greeting, String address) {
-    if (greeting.isRollCall() || greeting.purpose() == Greeting.IN_FORCE) return true;
+    if (greeting.needsNoListing()) return true;
     var conflict = greeting.homes().conflictWith(topology);
     conflict.ifPresent(why -> releases.refuse(greeting, address, why));
     return conflict.isEmpty();
+  }
+
+  /** Passes a peer's frames on for as long as its release and its home allow. */
+  Consumer<ByteBuffer> guard(Greeting peer, Connection connection, Consumer<ByteBuffer> frames) {
+    return releases.guard(peer, connection, tenures.guard(peer, connection, frames));
   }
 
   void greetWith(long inForceDigest) {

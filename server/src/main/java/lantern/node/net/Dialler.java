@@ -80,7 +80,8 @@ final class Dialler {
             channels.cluster,
             purpose,
             channels.homes(),
-            channels.inForce());
+            channels.inForce(),
+            channels.tenures.own().getAsLong());
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(
         ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));
@@ -123,7 +124,7 @@ final class Dialler {
         }
         String where = address.getHostString() + ":" + address.getPort();
         var answer = Greeting.decode(Receiver.copyOf(frame));
-        answered = channels.releases.guard(answer, connection, frames);
+        answered = channels.guard(answer, connection, frames);
         if (!channels.isOfCluster(answer, where)) connection.close();
       }
     };

@@ -16,6 +16,7 @@ import lantern.base.peer.WireWriter;
  * @param purpose {@link #DATAGRAMS}, {@link #IN_FORCE}, or one more than the place of a {@link
  *     Service}
  * @param inForce the digest of what the sender has in force. Empty up to 0.6.0.
+ * @param tenure that of the sender's folder, or 0. It is sent only after a digest.
  */
 record Greeting(
     Range levels,
@@ -24,9 +25,10 @@ record Greeting(
     String cluster,
     long purpose,
     HomeSizes homes,
-    OptionalLong inForce) {
+    OptionalLong inForce,
+    long tenure) {
   Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose) {
-    this(levels, from, to, cluster, purpose, HomeSizes.UNSTATED, OptionalLong.empty());
+    this(levels, from, to, cluster, purpose, HomeSizes.UNSTATED, OptionalLong.empty(), 0);
   }
 
   /**
@@ -81,17 +83,36 @@ record Greeting(
     return service().equals(Optional.of(Service.GATEWAY));
   }
 
+  boolean isForFence() {
+    return purpose == purposeOf(Optional.of(Service.FENCE));
+  }
+
+  /** These must reach a machine whose config file is wrong, or come from one. */
+  boolean needsNoListing() {
+    return isRollCall() || isForFence() || purpose == IN_FORCE;
+  }
+
   boolean isRollCall() {
     return isRollCall(purpose);
   }
 
-  static boolean isRollCall(long purpose) {
+  /** An old machine may have missed any number of upgrades, and must still be stopped. */
+  static boolean knowsNoFloor(long purpose) {
+    return isRollCall(purpose) || purpose == purposeOf(Optional.of(Service.FENCE));
+  }
+
+  private static boolean isRollCall(long purpose) {
     return purpose == purposeOf(Optional.of(Service.ROLL_CALL));
   }
 
   Greeting answer(
-      Range own, ReplicaId self, String ownCluster, HomeSizes ownHomes, OptionalLong ownInForce) {
-    return new Greeting(own, self, from, ownCluster, purpose, ownHomes, ownInForce);
+      Range own,
+      ReplicaId self,
+      String ownCluster,
+      HomeSizes ownHomes,
+      OptionalLong ownInForce,
+      long ownTenure) {
+    return new Greeting(own, self, from, ownCluster, purpose, ownHomes, ownInForce, ownTenure);
   }
 
   byte[] encode() {
@@ -100,7 +121,7 @@ record Greeting(
     // Four retired fields, which 0.7.0 still reads: a number, two texts and a list.
     out.int64(0).text("").text("").packed(List.<Integer>of(), out::int32);
     homes.write(out.number(levels.newest));
-    inForce.ifPresent(out::int64);
+    inForce.ifPresent(digest -> out.int64(digest).int64(tenure));
     return out.toBytes();
   }
 
@@ -122,7 +143,8 @@ record Greeting(
     var levels = new Range(floor, in.hasMore() ? in.count() : floor);
     var homes = in.hasMore() ? HomeSizes.read(in) : HomeSizes.UNSTATED;
     var inForce = in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty();
-    return new Greeting(levels, from, to, cluster, purpose, homes, inForce);
+    return new Greeting(
+        levels, from, to, cluster, purpose, homes, inForce, in.hasMore() ? in.int64() : 0);
   }
 
   /** A name ends up in logs and on operators' terminals. */

@@ -11,6 +11,8 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lantern.base.access.PeerTls;
@@ -101,6 +103,11 @@ public final class PeerNetwork implements Network, Datagrams {
     forGateways.forEach(network -> network.judgeReleasesBy(levels));
   }
 
+  /** See {@link TenureCheck}. Call it before it listens. */
+  public void judgeTenuresBy(LongSupplier own, LongPredicate isShunned) {
+    channels.tenures = new TenureCheck(own, isShunned);
+  }
+
   /** Call it off the loop. */
   public void listen(InetSocketAddress address) throws IOException {
     acceptor.listen(address);
@@ -180,7 +187,7 @@ public final class PeerNetwork implements Network, Datagrams {
   private final class Accepted implements Acceptor.Sink {
     @Override
     public Consumer<ByteBuffer> framesOf(Connection connection, Greeting greeting) {
-      return channels.releases.guard(greeting, connection, unguarded(connection, greeting));
+      return channels.guard(greeting, connection, unguarded(connection, greeting));
     }
 
     private Consumer<ByteBuffer> unguarded(Connection connection, Greeting greeting) {

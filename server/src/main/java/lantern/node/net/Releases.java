@@ -21,7 +21,7 @@ final class Releases {
 
   /** A roll call knows no floor. It stops a machine from an old image, which has an old release. */
   Greeting.Range own(long purpose) {
-    var floor = Greeting.isRollCall(purpose) ? FeatureLevel.BASE : levels.floor();
+    var floor = Greeting.knowsNoFloor(purpose) ? FeatureLevel.BASE : levels.floor();
     return new Greeting.Range(floor.number(), levels.release().newest().number());
   }
 
@@ -54,7 +54,7 @@ final class Releases {
   /** Passes a peer's frames on, until the floor rises past its release. */
   Consumer<ByteBuffer> guard(Greeting peer, Connection connection, Consumer<ByteBuffer> frames) {
     var theirs = FeatureLevel.nearest(peer.levels().newest());
-    if (theirs == FeatureLevel.NEWEST || peer.isRollCall()) return frames;
+    if (theirs == FeatureLevel.NEWEST || Greeting.knowsNoFloor(peer.purpose())) return frames;
     return frame -> {
       if (levels.admits(peer.from(), theirs, System.nanoTime())) frames.accept(frame);
       else connection.close();

@@ -7,6 +7,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Room;
 import lantern.replication.consensus.GroupReport;
+import lantern.replication.fence.OldMachine;
 import lantern.replication.health.Stall;
 import lantern.replication.relay.state.RelayReport;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param detouredHomes those that it publishes to through a neighbour
  * @param heldHomes those of whose lanes it holds a committed entry
  * @param eventsApplied for each home, since the process started
+ * @param oldMachines those of replaced homes, as far as it knows
  */
 public record ReplicaReport(
     ReplicaId id,
@@ -31,7 +33,8 @@ public record ReplicaReport(
     ColumnReport column,
     UpgradeReport upgrade,
     List<Region> heldHomes,
-    Map<Region, Long> eventsApplied) {
+    Map<Region, Long> eventsApplied,
+    List<OldMachine> oldMachines) {
 
   /** Why a rolling restart should not yet go on from this replica to the next. */
   public Optional<String> notVoting() {

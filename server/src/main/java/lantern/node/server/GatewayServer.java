@@ -104,6 +104,7 @@ public final class GatewayServer implements LiveConfig.Subject {
                 meters,
                 live::isBarredByFile),
             HeapPlan.ofThisGateway());
+    port.dismissAllWhile(upstream::isFenced);
     admin =
         new GatewayAdmin(
             new GatewayAdmin.Parts(
@@ -205,6 +206,10 @@ public final class GatewayServer implements LiveConfig.Subject {
 
   private Optional<String> notReady() {
     if (stopping) return Optional.of("stopping");
+    if (links.core.isFenced()) {
+      return Optional.of(
+          "its replicas are fenced, since their home was formed again elsewhere; give it today's config file, or stop it");
+    }
     if (!links.core.isReady()) {
       var network = links.network.report();
       String suspects = network.unresolved().isEmpty() ? "" : "DNS, ";

@@ -18,6 +18,7 @@ import lantern.replication.consensus.RaftMessage.Dispute;
 import lantern.replication.consensus.RaftMessage.History;
 import lantern.replication.history.Lineage;
 import lantern.replication.history.Lineage.Landmark;
+import lantern.replication.history.Tenure;
 
 /**
  * The neighbours whose log has parted from what has committed here, and whether this replica must
@@ -56,6 +57,7 @@ final class DivergentLogs {
   private OptionalLong listenUntilNanos = OptionalLong.empty();
 
   private boolean hasWaited;
+  private boolean hasHeardAny;
 
   DivergentLogs(Group group, long nowNanos) {
     this.group = group;
@@ -88,6 +90,7 @@ final class DivergentLogs {
     hasWaited |= nowNanos >= listenUntilNanos.getAsLong();
     if (nowNanos >= reviewAtNanos) {
       reviewAtNanos = nowNanos + REVIEW_NANOS;
+      forgetReplacedRivals();
       heard.keySet().forEach(this::judge);
       reviewPolicy();
       for (var rival : rivals) {
@@ -100,7 +103,21 @@ final class DivergentLogs {
     for (var id : host.neighbours) introduce(id, nowNanos);
   }
 
+  /** An old machine may have called before this replica knew that its home was replaced. */
+  private void forgetReplacedRivals() {
+    for (var id : List.copyOf(rivals)) {
+      if (!(heard.get(id) instanceof Heard(_, var theirs)) || current(id).isPresent()) continue;
+      var tenure = Tenure.UNNAMED.orElseThatOf(theirs.lineage(), group.lane.id().home());
+      if (theirs.lineage().root().equals(ownLineage().root()) || !host.fence.shuns(tenure.id()))
+        continue;
+      heard.remove(id);
+      rivals.remove(id);
+      isStray &= !rivals.isEmpty();
+    }
+  }
+
   void hear(Link link, History history) {
+    hasHeardAny = true;
     heard.put(link.peer(), new Heard(link, history));
     judge(link.peer());
     reviewPolicy();
@@ -252,7 +269,7 @@ final class DivergentLogs {
    * different voters they can, so one goes on only if it is plainly the region's.
    */
   boolean isStray() {
-    return isStray || !host.goneOnWithout.isEmpty();
+    return isStray || !host.goneOnWithout.isEmpty() || host.fence.isFenced();
   }
 
   /**
@@ -265,7 +282,15 @@ final class DivergentLogs {
     boolean mayBeOldImage = voters == 1 && group.log.last().position() > 0 && !group.isConfirmed();
     boolean hasHeardEnough =
         heard.size() == host.neighbours.size() || 2 * voters > host.neighbours.size() + 1;
+    if (awaitsANeighbour()) return false;
     return !isStray() && (hasWaited || (hasHeardEnough && !mayBeOldImage));
+  }
+
+  /** A sole voter may have been formed alone by mistake, beside the region that its file lists. */
+  boolean awaitsANeighbour() {
+    return group.configuration().voters().size() == 1
+        && !hasHeardAny
+        && !host.gone.containsAll(host.neighbours);
   }
 
   boolean hasWaitedForRollCall() {
@@ -281,6 +306,7 @@ final class DivergentLogs {
 
   /** What is wrong and what to do, if any rival is in the way. */
   Optional<String> trouble() {
+    if (host.fence.isFenced()) return host.fence.trouble();
     String cure = "move its data folder aside, and start it on an empty one";
     if (!host.goneOnWithout.isEmpty()) {
       return Optional.of(

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.history.Lineage;
+import lantern.replication.history.Tenure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +101,9 @@ final class Formation {
     isOrderCleared =
         isUnformed
             && order != null
-            && (order.acceptsLoss || (host.witnesses.ask(nowNanos) && !isHeldElsewhere()));
+            && (order.acceptsLoss
+                ? host.fence.hasAsked()
+                : host.witnesses.ask(nowNanos) && !isHeldElsewhere());
     if (isUnformed && !hasAskedForOrder && !isOrdered() && host.goneOnWithout.isEmpty()) {
       hasAskedForOrder = true;
       LOG.log(System.Logger.Level.WARNING, askForOrder());
@@ -113,11 +116,21 @@ final class Formation {
     return group.equals(first()) && (isWaived() || isOrderCleared) && !isAnyLogInReach();
   }
 
-  /** The voters and the root that a new lane starts with. */
-  Configuration seedOfNewLane() {
-    return working()
-        .map(it -> Configuration.seed(Configuration.committedIn(it.lane).ids(), rootOf(it)))
-        .orElseGet(() -> Configuration.seed(listed(), Lineage.rootedAt(host.drawName())));
+  /** The voters, the root and the tenure that a new lane starts with. */
+  Configuration seedOfNewLane(long nowNanos) {
+    return working().map(Formation::seedBeside).orElseGet(() -> seedOfNewHome(nowNanos));
+  }
+
+  private static Configuration seedBeside(Group working) {
+    var committed = Configuration.committedIn(working.lane);
+    return Configuration.seed(committed.ids(), rootOf(working)).with(committed.tenure());
+  }
+
+  private Configuration seedOfNewHome(long nowNanos) {
+    long root = host.drawName();
+    var seed = Configuration.seed(listed(), Lineage.rootedAt(root));
+    if (order == null || !order.acceptsLoss) return seed;
+    return seed.with(new Tenure(root, true, host.fence.takenForThisHome(nowNanos)));
   }
 
   /** Those of the lanes that have entries here. */

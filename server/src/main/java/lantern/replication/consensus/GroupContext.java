@@ -1,6 +1,7 @@
 package lantern.replication.consensus;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -10,6 +11,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.log.Room;
 import lantern.base.peer.Channel;
 import lantern.base.topic.Epoch;
+import lantern.replication.fence.Fence;
 import lantern.replication.health.Health;
 
 /** What the groups of one replica share. */
@@ -28,6 +30,8 @@ final class GroupContext {
   final RandomGenerator random;
   final Formation formation = new Formation(this);
   final CondemnedEpochs condemned = new CondemnedEpochs();
+  final Tenures tenures = new Tenures(this);
+  final Fence fence;
 
   /** Only to raise the term of a recovery, and to date an epoch. It may be wrong by any amount. */
   final LongSupplier wallMillis;
@@ -55,6 +59,7 @@ final class GroupContext {
       Health health,
       Retention retention,
       Witnesses witnesses,
+      Function<Fence.Logs, Fence> newFence,
       Levels levels,
       Supplier<Room> room,
       RandomGenerator random,
@@ -67,6 +72,7 @@ final class GroupContext {
     this.retention = retention;
     this.policy = new RegionPolicy(retention.policy(), topology, topology.regionOf(self));
     this.witnesses = witnesses;
+    this.fence = newFence.apply(tenures);
     this.levels = levels;
     this.room = room;
     this.random = random;

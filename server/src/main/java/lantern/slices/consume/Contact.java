@@ -93,7 +93,7 @@ final class Contact {
   }
 
   boolean takesClients() {
-    return status.fitness() != Fitness.NOT_READY;
+    return status.fitness() != Fitness.NOT_READY && status.fitness() != Fitness.FENCED;
   }
 
   /** Another that is as fresh would be better. */

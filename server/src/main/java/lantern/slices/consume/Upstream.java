@@ -45,6 +45,7 @@ import lantern.base.topic.Topic;
 import lantern.base.topic.Topics.Page;
 import lantern.base.topic.Topics.Read;
 import lantern.slices.message.Census;
+import lantern.slices.message.Fitness;
 import lantern.slices.message.SliceConsumer;
 import lantern.slices.message.SliceReply;
 import lantern.slices.message.SliceRequest;
@@ -105,6 +106,8 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
 
   private long tickAtNanos;
   private long sweepAtNanos;
+  private boolean hasMetFenced;
+  private volatile boolean isFenced;
   private volatile boolean hasEverySource;
 
   private Upstream(
@@ -199,8 +202,14 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
 
   /** It reaches some replica, or did so a moment ago. Safe on any thread. */
   public boolean isReady() {
+    if (isFenced) return false;
     for (var source : sources) if (source.isReachable()) return true;
     return false;
+  }
+
+  /** A replica has told this gateway that it is fenced, and no other serves it. Any thread. */
+  public boolean isFenced() {
+    return isFenced;
   }
 
   /** It reaches a replica for each column. Safe on any thread. */
@@ -364,10 +373,19 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
     switch (reply) {
       case SliceReply.Streamed streamed -> source.receive(from, streamed);
       case SliceReply.Paged page -> source.receive(from, page);
-      case SliceReply.Status status -> source.receive(from, status);
+      case SliceReply.Status status -> {
+        source.receive(from, status);
+        if (status.fitness() == Fitness.FENCED) leaveFenced(from);
+      }
       case SliceReply.Outcomes outcomes -> forwarder.take(from, outcomes);
       case SliceReply.GiveSeals(var answer) -> seals.take(answer);
     }
+  }
+
+  /** A new machine may have its id by now, and is dialled only once this link has gone. */
+  private void leaveFenced(Contact replica) {
+    replica.link.close();
+    hasMetFenced = !consumer.isReplica();
   }
 
   private void unpack(boolean isTick, long nowNanos) {
@@ -394,6 +412,9 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
     mirror.noteRoom(
         sources.stream().mapToLong(ColumnSource::roomForTopics).min().orElse(Long.MAX_VALUE));
     hasEverySource = sources.stream().allMatch(source -> source.isSettled(nowNanos));
+    isFenced =
+        (isFenced || hasMetFenced) && sources.stream().noneMatch(it -> it.isServed(nowNanos));
+    hasMetFenced = false;
     if (!consumer.isReplica()) choosePublisher(nowNanos);
     forwarder.expire(publisher, nowNanos);
     if (publisher != null && publisher.isAnswering(nowNanos)) askForSeals(publisher, nowNanos);

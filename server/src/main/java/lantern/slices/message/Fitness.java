@@ -9,7 +9,10 @@ public enum Fitness {
 
   /** It stalls, so a gateway prefers another that is as fresh. */
   SICK,
-  WELL;
+  WELL,
+
+  /** Its home was replaced, so it will not be ready again. It is sent as a field of its own. */
+  FENCED;
 
   public static Fitness of(boolean ready, boolean sick) {
     if (!ready) return NOT_READY;

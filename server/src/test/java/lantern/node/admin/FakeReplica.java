@@ -146,7 +146,8 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             column,
             upgrade,
             List.of(),
-            Map.of()));
+            Map.of(),
+            List.of()));
   }
 
   @Override

@@ -23,6 +23,7 @@ public final class States {
   public List<ReplicaState.Gateway> gateways = List.of();
   public List<ReplicaState.Gateway> departedFromSecond = List.of();
   public List<ReplicaState.Bottleneck> bottlenecks = List.of();
+  public List<OldMachineView> oldMachines = List.of();
   public List<String> detouredHomes = List.of();
   public ReplicaState.Column column;
   public ReplicaState.Upgrade upgrade = new ReplicaState.Upgrade(4, 4, 4, null, 0, null);
@@ -83,7 +84,8 @@ public final class States {
         List.of(),
         upgrade,
         null,
-        List.of());
+        List.of(),
+        oldMachines);
   }
 
   /** The last {@code down} replicas do not answer. */

@@ -106,7 +106,8 @@ class GatewayCertificateTest {
     issueTo(unlisted.name());
     var caller = peer("gateway", unlisted);
     for (var service : Service.values()) {
-      assertEquals(service == Service.ROLL_CALL, isAdmitted(caller, service), service.name());
+      boolean needsNoListing = service == Service.ROLL_CALL || service == Service.FENCE;
+      assertEquals(needsNoListing, isAdmitted(caller, service), service.name());
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import lantern.base.meter.Refusals;
 import lantern.base.meter.Usage;
 import lantern.node.admin.ClusterView;
+import lantern.node.admin.OldMachineView;
 import lantern.node.admin.ReplicaState;
 import lantern.node.admin.ReplicaState.Bottleneck;
 import lantern.node.admin.ReplicaState.Feed;
@@ -75,6 +76,32 @@ class StatusScreenTest {
         start that column's other replicas, and stop none of it\
         """,
         parts[3]);
+  }
+
+  @Test
+  void showsEachOldMachineByTheReplicaThatKnowsMostAndOneThatRunsIsAProblem() {
+    var lisbon = new States("lisbon", 3);
+    lisbon.oldMachines = oldMachines("silent", "silent", "fenced");
+    var sydney = new States("sydney", 3);
+    sydney.oldMachines = oldMachines("fenced", "silent", "running");
+
+    var view = ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0), sydney.view(0)));
+
+    assertEquals(
+        """
+        OLD MACHINES   FENCED     SILENT     RUNNING
+        of lisbon      lisbon-1   lisbon-2   lisbon-3
+
+        ! lisbon-3: is an old machine of a replaced home, and runs with no fence on its disk; \
+        if that lasts, stop it\
+        """,
+        StatusScreen.of(view).split("\n\n", 3)[2]);
+  }
+
+  private static List<OldMachineView> oldMachines(String... states) {
+    return IntStream.range(0, states.length)
+        .mapToObj(i -> new OldMachineView("lisbon", "7f", "lisbon-" + (i + 1), states[i]))
+        .toList();
   }
 
   @Test

@@ -124,7 +124,7 @@ class PeerNetworkTest {
   void aCallForAServiceOfALaterReleaseIsClosedAndOthersGoOn() throws Exception {
     try (var a = new Loopback(config, A, _ -> {});
         var b = new Loopback(config, B, atB::add)) {
-      assertHangsUp(new Greeting(new Greeting.Range(1, 2), A, B, "test", 99).encode());
+      assertHangsUp(new Greeting(new Greeting.Range(3, 4), A, B, "test", 99).encode());
       knockUntilHeard(a);
       assertEquals(
           new NetworkReport(Map.of(), List.of(), List.of(), List.of()), b.network.report());

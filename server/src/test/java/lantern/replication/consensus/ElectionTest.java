@@ -31,6 +31,7 @@ import lantern.base.peer.WireReader;
 import lantern.base.topic.Epoch;
 import lantern.replication.consensus.RaftMessage.RequestVote;
 import lantern.replication.consensus.RaftMessage.RequestVoteReply;
+import lantern.replication.fence.Fence;
 import lantern.replication.health.Health;
 import lantern.replication.history.Lineage;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,7 @@ class ElectionTest {
             health,
             retention,
             witnesses,
+            logs -> new Fence(self, topology, logs, (_, _) -> null, new SplittableRandom(1), 0),
             new Levels(Levels.Release.THIS, Levels.Folder.NONE),
             () -> Room.PLENTY,
             new SplittableRandom(1),

@@ -149,7 +149,7 @@ class FormationTest {
 
   /** The manual leaves this to the operator: such a machine is a region of one that may grow. */
   @Test
-  void butOneThatIsOrderedToFormOutOfReachAcknowledgesUntilItMeetsItsRegion() {
+  void butOneThatIsOrderedToFormOutOfReachAcknowledgesUntilItHasItsRegionsFile() {
     create(Settings.of(3));
     form();
     world.judge.historyIsLost = true;
@@ -159,7 +159,7 @@ class FormationTest {
     formAlone(first.wipe());
     assertNotEquals(kept.epoch(), store(first).epoch());
     first.kill().ownFile = null;
-    assertNotEquals(kept.epoch(), store(first.start()).epoch());
+    assertRefusesFor(ofSeconds(2), first.start());
     mend.run();
     world.runFor(ofSeconds(5));
 
@@ -168,7 +168,6 @@ class FormationTest {
   }
 
   @Test
-  @KnownBug("lone-machine-loses-publishes")
   void aMachineThatIsFormedAloneAcknowledgesNothingThatItsRegionLacks() {
     create(Settings.of(3));
     form();
@@ -180,6 +179,7 @@ class FormationTest {
     first.kill().ownFile = null;
 
     assertRefusesFor(ofSeconds(10), first.start());
+    assertSays("has heard none of the other replicas", world.group(first, lane(0)).trouble());
   }
 
   @Test

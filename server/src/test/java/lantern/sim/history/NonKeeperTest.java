@@ -85,7 +85,7 @@ class NonKeeperTest {
     first.wipe().listing(List.of(first)).start();
     world.runFor(ofSeconds(5));
 
-    first.kill().ownFile = null;
+    first.listing(home).relist();
     mend.run();
 
     assertTheFirstIsNotTakenForTheHome();
@@ -131,7 +131,7 @@ class NonKeeperTest {
   void evenIfNoTunnelOutlivesTheFormerVoters() {
     shrinkToOne(false);
     home.forEach(Machine::kill);
-    first.start();
+    first.start().process.change(new Change.Vouch(rest.stream().map(it -> it.id).toList(), false));
 
     assertIsBelievedThroughACut();
   }

@@ -106,7 +106,7 @@ class OtherHistoryTest {
     first.wipe().listing(List.of(first)).start();
     world.runFor(ofSeconds(5));
 
-    first.kill().ownFile = null;
+    first.takeNewFile();
     mend.run();
 
     assertTheFirstIsNotTakenForTheHome(acknowledged);
@@ -117,8 +117,7 @@ class OtherHistoryTest {
     create(Settings.of(3, 1));
     first.listing(List.of(first)).start();
     world.runFor(ofSeconds(3));
-    first.kill().ownFile = null;
-    first.start();
+    first.takeNewFile();
     far.start();
     var before = store(far);
     world.runFor(ofSeconds(3));
@@ -134,9 +133,13 @@ class OtherHistoryTest {
     change(new Change.Remove(home.get(2).id), first, 2);
     change(new Change.Remove(home.get(1).id), first, 1);
     home.subList(1, 3).forEach(Machine::kill);
-    first.kill().start();
     mend.run();
 
+    assertEquals(before.epoch(), store(far).epoch());
+    first.kill().start();
+    world.runFor(ofSeconds(5));
+    assertInstanceOf(Outcome.Refused.class, publish(far));
+    first.listing(List.of(first)).relist();
     assertEquals(before.epoch(), store(far).epoch());
   }
 

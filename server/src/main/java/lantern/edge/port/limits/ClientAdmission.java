@@ -72,6 +72,9 @@ public final class ClientAdmission {
   /** How many subscribers each shard should send away in each of its ticks. */
   public volatile LongSupplier dismissalsPerTick = () -> 0;
 
+  /** While this holds, no subscriber may stay. */
+  public volatile BooleanSupplier isFenced = () -> false;
+
   /** By which requests wait at the doors. A test may stop it. */
   public volatile LongSupplier doorClock = System::nanoTime;
 

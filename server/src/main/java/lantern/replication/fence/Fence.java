@@ -1,0 +1,331 @@
+package lantern.replication.fence;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Link;
+import lantern.base.peer.Network;
+import lantern.base.peer.WireReader;
+import lantern.base.topic.Epoch;
+import lantern.replication.fence.FenceLinks.Call;
+import lantern.replication.history.Tenure;
+
+/**
+ * Decides which {@linkplain Tenure tenures} have been replaced, tells every replica that it meets,
+ * and says whether this replica's folder holds one. Such a replica is <b>fenced</b>.
+ *
+ * <p>An order alone replaces nothing, since it may have been a drill's. Another region must also
+ * take the new home up: it finds that home working at the addresses in its own config file, or it
+ * has copied that home's lanes and the old home is silent.
+ *
+ * <p>A backup of a replaced home may be restored on purpose. So a copy is <b>taken back</b> if it
+ * stands where the new home stood, which a replica that dials that address can tell it. It then
+ * gives way to the new home or, if the home is restored as a whole, starts a tenure of its own.
+ */
+public final class Fence implements Endpoint {
+  private static final System.Logger LOG = System.getLogger(Fence.class.getName());
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Time for a handshake and an answer over the longest link. */
+  private static final long PATIENCE_TICKS = SECONDS.toNanos(3) / TICK_NANOS;
+
+  /** Counted in ticks, so that a pause of this process is not taken for another's silence. */
+  private static final long SILENT_TICKS = SECONDS.toNanos(10) / TICK_NANOS;
+
+  /** What this replica's lanes say. */
+  public interface Logs {
+    Holding own(long nowNanos);
+
+    /** That of its copy of another home's lanes, or {@link Tenure#UNNAMED} if it has none. */
+    Tenure copied(Region home);
+  }
+
+  private final Region home;
+  private final Topology topology;
+  private final Logs logs;
+  private final FenceLinks links;
+
+  /** When a replica of each tenure last answered or called, if that was lately. */
+  private final Map<Long, Long> heardAtTick = new HashMap<>();
+
+  private final Map<Region, Tenure> copied = new HashMap<>();
+  private long takenBackTenure;
+  private long tickAtNanos;
+  private long ticks;
+  private boolean hasAnswer;
+  private boolean hasNews;
+
+  private volatile Holding own = Holding.EMPTY;
+  private volatile FenceMemory memory = FenceMemory.NONE;
+  private volatile FenceMemory kept = FenceMemory.NONE;
+  private volatile boolean isFenced;
+  private volatile long shownTenure;
+
+  public Fence(
+      ReplicaId self,
+      Topology topology,
+      Logs logs,
+      Network network,
+      RandomGenerator random,
+      long nowNanos) {
+    this.home = topology.regionOf(self);
+    this.topology = topology;
+    this.logs = logs;
+    this.links = new FenceLinks(self, topology, network, random, this::inPlaceOf, nowNanos);
+    this.tickAtNanos = nowNanos;
+  }
+
+  /**
+   * Takes what an earlier process kept. Call it before the first turn. A copied folder may be from
+   * a drill in which a home was replaced, so the only end that it recalls is its own.
+   */
+  public void recall(FenceMemory stored, long nowNanos) {
+    own = logs.own(nowNanos);
+    kept = stored;
+    memory = own.isSuspect() ? stored.withNoEndButThatOf(own.tenure().id()) : stored;
+    judgeOwn(nowNanos);
+  }
+
+  /** What the next process should be given. Safe on any thread. */
+  public FenceMemory toKeep() {
+    return memory;
+  }
+
+  /** Takes word that this is on disk. Safe on any thread. */
+  public void noteKept(FenceMemory stored) {
+    kept = stored;
+  }
+
+  /** Whether this replica must not lead, vote, serve, or talk to any peer. Safe on any thread. */
+  public boolean isFenced() {
+    return isFenced;
+  }
+
+  /** Safe on any thread. */
+  public boolean isReplaced(long tenure) {
+    return memory.isReplaced(tenure);
+  }
+
+  /**
+   * Whether a peer of that tenure is refused all links but the fence's. A new home does not wait
+   * for another region to take it up. Safe on any thread.
+   */
+  public boolean shuns(long tenure) {
+    return isReplaced(tenure) || own.tenure().predecessors().contains(tenure);
+  }
+
+  /** By which its peers decide whether to talk to it, or 0. Safe on any thread. */
+  public long shownTenure() {
+    return shownTenure;
+  }
+
+  /** Since it started, another region has answered, or none has in time. */
+  public boolean hasAsked() {
+    return hasAnswer || ticks > PATIENCE_TICKS || links.hasNobodyToAsk();
+  }
+
+  /** The tenures that the other regions take for this home just now. */
+  public List<Long> takenForThisHome(long nowNanos) {
+    return links.answering(nowNanos).stream()
+        .filter(call -> call.dialled != null && !call.dialled.equals(home))
+        .map(call -> requireNonNull(call.heard).yours())
+        .filter(tenure -> tenure != 0)
+        .distinct()
+        .toList();
+  }
+
+  /** What is wrong and what to do, if this replica is fenced. */
+  public Optional<String> trouble() {
+    if (!isFenced) return Optional.empty();
+    return Optional.of(
+        "it is fenced: %s was formed again with `lantern form --accept-loss`, and this folder holds the home that was replaced. Stop this replica, and keep the folder if you want its events. To use the machine again, start it on an empty folder, with today's config file"
+            .formatted(home));
+  }
+
+  /** The machines of replaced homes that this replica knows of. */
+  public List<OldMachine> oldMachines(long nowNanos) {
+    var all = new ArrayList<OldMachine>();
+    var answering = links.answering(nowNanos);
+    for (var end : memory.replaced()) {
+      if (!topology.has(end.home())) continue;
+      for (var id : end.machines()) {
+        var state = end.fenced().contains(id) ? OldMachine.State.FENCED : OldMachine.State.SILENT;
+        for (var call : answering) {
+          var heard = requireNonNull(call.heard);
+          if (!call.link.peer().equals(id) || heard.tenure() != end.tenure()) continue;
+          if (heard.isFenced()) state = OldMachine.State.FENCED;
+          else if (!heard.isExempt()) state = OldMachine.State.RUNNING;
+        }
+        all.add(new OldMachine(end.home(), end.tenure(), id, state));
+      }
+    }
+    return all;
+  }
+
+  @Override
+  public void receive(Link link, WireReader in, long nowNanos) {
+    var message = FenceMessage.decode(in);
+    if (!(links.hear(link, message).orElse(null) instanceof Call call)) return;
+    hasNews = true;
+    var peer = link.peer();
+    if (topology.has(peer) && topology.regionOf(peer).equals(message.home())) {
+      replace(message.replaced());
+      if (call.dialled != null && !call.dialled.equals(home)) {
+        hasAnswer = true;
+        find(message);
+      }
+    }
+    if (!message.isExempt() && memory.endOf(message.tenure()).orElse(null) instanceof Sighting end)
+      replace(List.of(end.with(peer, message.isFenced() && !mayBeRestored(message.holding()))));
+    judgeOwn(nowNanos);
+  }
+
+  /** It sets no time of its own: the turns that consensus takes are frequent enough. */
+  @Override
+  public long turn(long nowNanos) {
+    if (nowNanos - tickAtNanos >= 0) tick(nowNanos);
+    if (hasNews || links.owesAGreeting()) links.speak(this::messageFor, nowNanos);
+    hasNews = false;
+    return Long.MAX_VALUE;
+  }
+
+  private void tick(long nowNanos) {
+    tickAtNanos = nowNanos + TICK_NANOS;
+    hasNews = true;
+    own = logs.own(nowNanos);
+    if (own.works() && !isReplaced(own.tenure().id()))
+      memory = memory.finding(own.asSighting(home));
+    var answering = links.answering(nowNanos);
+    ticks++;
+    answering.forEach(call -> heardAtTick.put(requireNonNull(call.heard).tenure(), ticks));
+    heardAtTick.values().removeIf(tick -> ticks - tick > SILENT_TICKS);
+    for (var other : topology.regions()) if (!other.equals(home)) reviewCopy(other);
+    var wanted = answering.stream().filter(this::isWorthAProbe).map(it -> it.link.peer()).toList();
+    links.probeOneOf(wanted, nowNanos);
+    links.tick(it -> it.holding().works() && !isReplaced(it.tenure()), nowNanos);
+    judgeOwn(nowNanos);
+  }
+
+  /** Takes the answer of a replica that was dialled at the address which the config file gives. */
+  private void find(FenceMessage answer) {
+    if (!speaksForItsHome(answer)) return;
+    var tenure = answer.holding().tenure();
+    if (tenure.isOrdered() && !memory.hasFound(tenure.id())) replace(memory.foundOf(answer.home()));
+    replacePredecessorsOf(tenure, answer.home());
+    memory = memory.finding(answer.holding().asSighting(answer.home()));
+  }
+
+  /** One machine that was formed alone, by mistake, does not. */
+  private boolean speaksForItsHome(FenceMessage message) {
+    var listed = topology.replicas(message.home());
+    return message.holding().works()
+        && !isReplaced(message.tenure())
+        && 2 * message.holding().voters().stream().filter(listed::contains).count() > listed.size();
+  }
+
+  /** The new home may feed a region that has missed the config file, or that cannot dial it. */
+  private void reviewCopy(Region other) {
+    var tenure = logs.copied(other);
+    copied.put(other, tenure);
+    boolean areSilent =
+        tenure.predecessors().stream()
+            .allMatch(id -> ticks - heardAtTick.getOrDefault(id, 0L) > SILENT_TICKS);
+    if (areSilent && !isReplaced(tenure.id())) replacePredecessorsOf(tenure, other);
+  }
+
+  private void replacePredecessorsOf(Tenure tenure, Region itsHome) {
+    for (long id : tenure.predecessors()) {
+      var seen = memory.foundOf(itsHome).stream().filter(it -> it.tenure() == id).findAny();
+      replace(List.of(seen.orElse(Sighting.byHearsay(itsHome, id))));
+    }
+  }
+
+  private void replace(List<Sighting> ended) {
+    for (var end : ended) {
+      if (isReplaced(end.tenure())) continue;
+      LOG.log(
+          System.Logger.Level.INFO,
+          "{0} has been formed again, so its old machines are fenced",
+          end.home());
+    }
+    memory = memory.replacing(ended, own.tenure().id());
+  }
+
+  /** A link that works is kept, so this replica might never dial the one that has news for it. */
+  private boolean isWorthAProbe(Call call) {
+    var heard = requireNonNull(call.heard);
+    var peer = call.link.peer();
+    if (call.dialled != null || !topology.has(peer)) return false;
+    if (!topology.regionOf(peer).equals(heard.home())) return false;
+    if (isReplaced(heard.tenure()))
+      return !heard.isExempt() && mayBeRestored(heard.holding()) && inPlaceOf(peer) != 0;
+    return !heard.home().equals(home)
+        && speaksForItsHome(heard)
+        && !memory.hasFound(heard.tenure());
+  }
+
+  /** An old machine that is listed again, beside the new ones, stands in nobody's place. */
+  private long inPlaceOf(ReplicaId id) {
+    return memory
+        .present(topology.regionOf(id))
+        .filter(it -> it.machines().contains(id) || it.machines().stream().noneMatch(topology::has))
+        .map(Sighting::tenure)
+        .orElse(0L);
+  }
+
+  /** A home that was restored out of reach has recovered since, and so has another epoch. */
+  private boolean mayBeRestored(Holding holding) {
+    var last = memory.endOf(holding.tenure().id()).map(Sighting::epoch).orElse(Epoch.NONE);
+    return holding.isSuspect() || (!last.equals(Epoch.NONE) && !last.equals(holding.epoch()));
+  }
+
+  private void judgeOwn(long nowNanos) {
+    long tenure = own.tenure().id();
+    boolean isReplaced = isReplaced(tenure);
+    if (isReplaced && mayBeRestored(own) && standsInAnothersPlace(nowNanos))
+      takenBackTenure = tenure;
+    boolean wasFenced = isFenced;
+    isFenced = isReplaced && tenure != takenBackTenure;
+    shownTenure = tenure == takenBackTenure ? 0 : tenure;
+    if (isFenced && !wasFenced) LOG.log(System.Logger.Level.WARNING, trouble().orElseThrow());
+    if (wasFenced && !isFenced)
+      LOG.log(System.Logger.Level.INFO, "its folder is a restored backup, so it is not fenced");
+  }
+
+  /** A caller may have yet to hear that the tenure which it found here has ended too. */
+  private boolean standsInAnothersPlace(long nowNanos) {
+    return links.answering(nowNanos).stream()
+        .filter(call -> topology.has(call.link.peer()))
+        .map(call -> requireNonNull(call.heard).inYourPlace())
+        .anyMatch(tenure -> tenure != 0 && !isReplaced(tenure));
+  }
+
+  private FenceMessage messageFor(Call call) {
+    var theirs = call.dialled != null ? call.dialled : requireNonNull(call.heard).home();
+    long yours =
+        memory
+            .present(theirs)
+            .map(Sighting::tenure)
+            .orElseGet(() -> copied.getOrDefault(theirs, Tenure.UNNAMED).id());
+    long tenure = own.tenure().id();
+    return new FenceMessage(
+        home,
+        own,
+        isFenced && kept.isReplaced(tenure),
+        tenure != 0 && tenure == takenBackTenure,
+        yours,
+        call.inItsPlace,
+        memory.replaced());
+  }
+}

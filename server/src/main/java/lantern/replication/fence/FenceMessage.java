@@ -1,0 +1,48 @@
+package lantern.replication.fence;
+
+import java.util.List;
+import lantern.base.cluster.Region;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+
+/**
+ * All that one end of a link has to say. It is sent first, and again whenever it changes.
+ *
+ * @param isFenced the sender's fence is on its disk
+ * @param isExempt its tenure was replaced, but it has been {@linkplain Fence taken back}
+ * @param yours the tenure that the sender takes for the receiver's home, or 0
+ * @param inYourPlace the tenure that the sender had found in the receiver's place before it
+ *     dialled. 0 if there was none, or if the receiver dialled.
+ */
+record FenceMessage(
+    Region home,
+    Holding holding,
+    boolean isFenced,
+    boolean isExempt,
+    long yours,
+    long inYourPlace,
+    List<Sighting> replaced) {
+
+  long tenure() {
+    return holding.tenure().id();
+  }
+
+  static FenceMessage decode(WireReader in) {
+    in.kind(1);
+    return new FenceMessage(
+        new Region(in.text()),
+        Holding.read(in),
+        in.flag(),
+        in.flag(),
+        in.int64(),
+        in.int64(),
+        in.list(() -> Sighting.read(in)));
+  }
+
+  byte[] encode() {
+    var out = new WireWriter().number(0).text(home.name());
+    holding.write(out);
+    out.flag(isFenced).flag(isExempt).int64(yours).int64(inYourPlace);
+    return out.list(replaced, it -> it.write(out)).toBytes();
+  }
+}

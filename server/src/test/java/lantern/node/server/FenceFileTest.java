@@ -1,0 +1,53 @@
+package lantern.node.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.topic.Epoch;
+import lantern.replication.fence.FenceMemory;
+import lantern.replication.fence.Sighting;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FenceFileTest {
+  private static final List<ReplicaId> IDS = List.of(new ReplicaId("lisbon-1"));
+  private static final FenceMemory MEMORY =
+      new FenceMemory(
+          List.of(new Sighting(new Region("lisbon"), Long.MIN_VALUE, new Epoch(-5), IDS, IDS)),
+          List.of(
+              new Sighting(new Region("lisbon"), Long.MAX_VALUE, new Epoch(6), IDS, List.of())));
+
+  @TempDir Path folder;
+
+  @Test
+  void theNextProcessReadsWhatWasSaved() {
+    assertEquals(MEMORY, new FenceFile(folder.resolve("fence")).save(MEMORY));
+
+    assertEquals(MEMORY, new FenceFile(folder.resolve("fence")).read());
+  }
+
+  @Test
+  void whatCannotBeWrittenIsNotSaidToBeOnDiskAndIsTriedAgain() throws IOException {
+    var file = new FenceFile(folder.resolve("missing/fence"));
+
+    assertEquals(FenceMemory.NONE, file.save(MEMORY));
+
+    Files.createDirectory(folder.resolve("missing"));
+    assertEquals(MEMORY, file.save(MEMORY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "null", "{}", "{\"replaced\":[{}],\"found\":[null]}", "{\"repl"})
+  void aDamagedFileSaysNothing(String text) throws IOException {
+    var path = Files.writeString(folder.resolve("fence"), text);
+
+    assertEquals(FenceMemory.NONE, new FenceFile(path).read());
+  }
+}

@@ -1,0 +1,487 @@
+package lantern.sim.history;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toSet;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.replication.fence.FenceMemory;
+import lantern.replication.fence.OldMachine;
+import lantern.sim.Host;
+import lantern.sim.Machine;
+import lantern.sim.Replacement;
+import lantern.sim.Settings;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The first region is lost and formed again. The judges require that no sound home is fenced. */
+class ReplacedHomeTest {
+  private static final Duration PROMISED = ofSeconds(5);
+
+  @AutoClose private World world;
+  private Region home;
+  private List<Machine> old;
+  private List<Machine> far;
+  private Topic topic;
+
+  private void create(Integer... replicas) {
+    world = World.running(Settings.of(replicas), 1);
+    old = world.in(0);
+    far = world.in(1);
+    home = old.getFirst().region;
+    topic = world.topicsOf(world.topology.lanes(home).getLast()).getLast();
+    store(far.getFirst());
+    world.runFor(ofSeconds(1));
+  }
+
+  private Replacement replace(boolean keepsIds) {
+    var replacement = new Replacement(world, home, keepsIds).carryOut();
+    store(far.getFirst());
+    world.runFor(ofSeconds(5));
+    return replacement;
+  }
+
+  private Replacement loseAndReplace(boolean keepsIds) {
+    world.in(home).forEach(Machine::cutPower);
+    return replace(keepsIds);
+  }
+
+  private Cursor store(Host via) {
+    var stored = new Outcome[1];
+    world.runUntil(
+        "a publish is stored",
+        () -> (stored[0] = world.publish(via, topic)) instanceof Outcome.Stored);
+    return ((Outcome.Stored) stored[0]).cursor();
+  }
+
+  private static boolean isFenced(Machine machine) {
+    return machine.process.replica.isFenced();
+  }
+
+  private void assertFencedInTime(List<Machine> machines) {
+    world.runFor(PROMISED);
+    for (var machine : machines) {
+      assertTrue(machine.process.report().notReady().startsWith("it is fenced"), machine + "");
+      assertInstanceOf(Outcome.Refused.class, world.publish(machine, topic));
+    }
+  }
+
+  /** Every publish is stored, in one epoch, through the new home and through another region. */
+  private void assertUndisturbedFor(Duration duration) {
+    var last = store(far.getFirst());
+    long endNanos = world.time.nowNanos() + duration.toNanos();
+    while (world.time.nowNanos() < endNanos) {
+      for (var via : List.of(world.any(world.in(home)), world.any(far))) {
+        var stored = assertInstanceOf(Outcome.Stored.class, world.publish(via, topic));
+        last = new Cursor(last.epoch(), last.seq() + 1);
+        assertEquals(last, stored.cursor());
+      }
+    }
+  }
+
+  private Set<OldMachine.State> statesSeenFrom(Machine machine) {
+    var seen = machine.process.report().oldMachines();
+    assertEquals(
+        old.stream().map(it -> it.id).toList(), seen.stream().map(OldMachine::id).toList());
+    return seen.stream().map(OldMachine::state).collect(toSet());
+  }
+
+  private Runnable lose(String how) {
+    switch (how) {
+      case "paused" -> old.forEach(it -> it.process.pause());
+      case "killed" -> old.forEach(Machine::kill);
+      case "rebooted" -> old.forEach(Machine::cutPower);
+      default -> {
+        return world.isolate(old);
+      }
+    }
+    return () -> old.forEach(how.equals("paused") ? it -> it.process.resume() : Machine::start);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "paused, true, false", "paused, true, true", "paused, false, false",
+    "killed, true, false", "killed, true, true", "killed, false, false",
+    "rebooted, true, false", "rebooted, true, true", "rebooted, false, false",
+    "cut, true, false", "cut, true, true", "cut, false, false"
+  })
+  void oldMachinesThatReturnAreFencedAndDisturbNothing(
+      String how, boolean keepsIds, boolean haveNewFile) {
+    create(3, 3);
+    var viewer = world.view(List.of(topic), far);
+    world.runFor(ofSeconds(1));
+    var comeBack = lose(how);
+    replace(keepsIds);
+    assertEquals(Set.of(OldMachine.State.SILENT), statesSeenFrom(far.getFirst()));
+
+    if (haveNewFile) old.forEach(Machine::takeNewFile);
+    comeBack.run();
+    assertUndisturbedFor(PROMISED.minusSeconds(1));
+
+    old.forEach(it -> assertTrue(isFenced(it)));
+    assertFencedInTime(old);
+    assertEquals(Set.of(OldMachine.State.FENCED), statesSeenFrom(far.getFirst()));
+    world.settle();
+    assertEquals(1, viewer.resets.size());
+  }
+
+  @Test
+  void aSoleVoterThatWakesStopsThoughItNeedsNoPeer() {
+    create(1, 1);
+    var wake = lose("paused");
+    replace(true);
+
+    wake.run();
+
+    assertFencedInTime(old);
+  }
+
+  @Test
+  void afterARebootTheyAcknowledgeNothingAndWriteNothing() {
+    create(3, 3);
+    loseAndReplace(true);
+
+    assertTheyStartAndWriteNothing();
+  }
+
+  /** A virtual machine that was suspended for long looks like one that was reverted. */
+  @Test
+  void oldMachinesThatLookRestoredAreFencedBeforeTheyRecover() {
+    create(3, 1);
+    loseAndReplace(true);
+    for (var machine : old) {
+      world.wires.path(machine, far.getFirst()).delayNanos = ofMillis(300).toNanos();
+      world.wires.path(far.getFirst(), machine).delayNanos = ofMillis(300).toNanos();
+    }
+
+    old.forEach(it -> it.revert(it.snapshot()));
+
+    assertTheyStartAndWriteNothing();
+    assertFencedInTime(old);
+  }
+
+  private void assertTheyStartAndWriteNothing() {
+    old.forEach(Machine::start);
+    var before = old.stream().map(this::endOfLog).toList();
+    for (int i = 0; i < 100; i++) {
+      assertInstanceOf(Outcome.Refused.class, world.publish(world.any(old), topic));
+      world.runFor(ofMillis(50));
+    }
+
+    assertEquals(before, old.stream().map(this::endOfLog).toList());
+  }
+
+  private long endOfLog(Machine machine) {
+    return machine.logs.get(topic.lane(world.topology)).last().chain();
+  }
+
+  @Test
+  void theFenceOutlastsARestartOutOfReach() {
+    create(3, 1);
+    loseAndReplace(true);
+    old.forEach(Machine::start);
+    assertFencedInTime(old);
+
+    world.isolate(old);
+    old.forEach(it -> it.cutPower().start());
+
+    old.forEach(it -> assertTrue(isFenced(it)));
+    assertFencedInTime(old);
+  }
+
+  @Test
+  void aRegionRemembersItThroughARestartWhileTheNewHomeIsDown() {
+    create(3, 1);
+    loseAndReplace(true).fresh.forEach(Machine::kill);
+    far.forEach(it -> it.cutPower().start());
+
+    old.forEach(Machine::start);
+
+    assertFencedInTime(old);
+  }
+
+  @Test
+  void oneOldMachineThatReachesARegionTellsItsNeighbours() {
+    create(3, 1);
+    loseAndReplace(true);
+    world.cut(old.subList(1, 3), far);
+
+    old.forEach(Machine::start);
+
+    assertFencedInTime(old);
+  }
+
+  @Test
+  void theirGatewaysAndViewersAreSentAway() {
+    create(3, 1);
+    var gateway = world.addGateway(home);
+    var viewer = world.view(List.of(topic), List.of(gateway));
+    world.settle();
+    var mend = world.isolate(old);
+    var replacement = new Replacement(world, home, true);
+    far.forEach(Machine::takeNewFile);
+    replacement.form();
+    world.runFor(ofSeconds(5));
+    assertTrue(gateway.running().isReady());
+
+    mend.run();
+    world.runFor(PROMISED);
+
+    assertTrue(gateway.running().upstream().isFenced());
+    assertFalse(gateway.running().isReady());
+    gateway.takeNewFile();
+    world.settle();
+    assertEquals(1, viewer.resets.size());
+  }
+
+  @Test
+  void anOldHomeThatNeverStoppedIsFenced() {
+    create(3, 3);
+
+    replace(true);
+
+    assertFencedInTime(old);
+    assertUndisturbedFor(ofSeconds(2));
+  }
+
+  /** The new home cannot name what it replaces, and its clock would call it the older one. */
+  @Test
+  void aRegionThatWasAwayDuringTheOrderFencesThemThoughTheNewClocksAreSlow() {
+    create(3, 1);
+    world.machines.forEach(Machine::cutPower);
+    var replacement = new Replacement(world, home, true);
+    replacement.fresh.forEach(it -> it.wallBehindMillis = ofDays(1).toMillis());
+    replacement.carryOut();
+    store(far.getFirst().start());
+
+    old.forEach(Machine::start);
+
+    assertFencedInTime(old);
+    assertUndisturbedFor(ofSeconds(2));
+  }
+
+  @Test
+  void aRegionThatMissedTheFileIsToldByAnother() {
+    create(3, 1, 1);
+    var stale = world.in(2).getFirst();
+    old.forEach(Machine::cutPower);
+    var replacement = new Replacement(world, home, true);
+    far.forEach(Machine::takeNewFile);
+    replacement.form();
+    var cursor = store(far.getFirst());
+    var viewer = world.view(List.of(topic), List.of(stale));
+    world.runUntil("it has the new epoch", viewer::hasEverything);
+    world.cut(old, far);
+
+    old.forEach(Machine::start);
+
+    assertFencedInTime(old);
+    assertEquals(cursor.epoch(), store(far.getFirst()).epoch());
+    world.runUntil("it goes on", viewer::hasEverything);
+  }
+
+  @Test
+  void oneThatCannotDialTheNewHomeGoesByItsCopy() {
+    create(3, 1);
+    old.forEach(Machine::cutPower);
+    var replacement = new Replacement(world, home, true);
+    replacement.fresh.forEach(it -> world.wires.path(far.getFirst(), it).hasStaleName = true);
+    replacement.carryOut();
+    store(far.getFirst());
+    world.runFor(ofSeconds(10));
+
+    old.forEach(Machine::start);
+
+    assertFencedInTime(old);
+  }
+
+  @Test
+  void oneThatWasRestoredFromBeforeTheOrderLearnsItFromTheNewHome() {
+    create(3, 1);
+    var backup = far.getFirst().snapshot();
+    world.judge.excuseLoss(far.getFirst().region);
+    loseAndReplace(true);
+    far.getFirst().restore(backup).start();
+    store(far.getFirst());
+
+    old.forEach(Machine::start);
+
+    assertFencedInTime(old);
+    assertUndisturbedFor(ofSeconds(2));
+  }
+
+  @Test
+  void aSecondReplacementFencesBothEarlierHomes() {
+    create(3, 1);
+    var second = loseAndReplace(true).fresh;
+    loseAndReplace(true);
+
+    var both = Stream.concat(old.stream(), second.stream()).toList();
+    both.forEach(Machine::start);
+
+    assertUndisturbedFor(PROMISED);
+    assertFencedInTime(both);
+  }
+
+  /** Each of the two was formed with no word of the other, so only the config file tells. */
+  @Test
+  void aReplacementThatNoRegionEverSawFencesNobody() {
+    create(3, 1);
+    old.forEach(Machine::cutPower);
+    var unseen = new Replacement(world, home, true);
+    var mend = world.cut(unseen.fresh, far);
+    unseen.carryOut();
+    replace(true);
+
+    mend.run();
+    world.runFor(ofSeconds(20));
+
+    world.in(home).forEach(it -> assertFalse(isFenced(it)));
+  }
+
+  /** Its machines are in no file but their own, though they can call the other regions. */
+  @Test
+  void aDrillOfTheGuideFencesNobody() {
+    create(3, 1);
+    world.judge.historyIsLost = true;
+
+    new Replacement(world, home, true).form();
+    world.runFor(ofSeconds(40));
+
+    old.forEach(it -> assertFalse(isFenced(it)));
+  }
+
+  /** In that drill, a copy of the whole cluster had its home replaced. */
+  @Test
+  void norDoesAnotherRegionsFolderFromSuchADrill() {
+    create(3, 3);
+    var machine = far.getFirst();
+    var folder = machine.kill().snapshot();
+    var ended = folder.fence().found().stream().filter(it -> it.home().equals(home)).toList();
+    assertEquals(1, ended.size());
+    var drilled = new FenceMemory(ended, List.of());
+
+    machine.restore(new Machine.Snapshot(folder.files(), folder.births(), 0, drilled));
+
+    world.settle();
+  }
+
+  @Test
+  void aHomeThatFormsWithNoOrderFencesNobody() {
+    create(3, 1);
+    world.judge.excuseLoss(home);
+
+    old.forEach(Machine::wipe);
+
+    world.settle().runFor(PROMISED);
+    assertEquals(List.of(), far.getFirst().process.report().oldMachines());
+  }
+
+  @Test
+  void aMachineThatIsFormedAloneWithTheOrderFencesNobody() {
+    create(3, 1);
+    world.judge.historyIsLost = true;
+    var lone = old.getFirst();
+    var rest = old.subList(1, 3);
+    world.cut(List.of(lone), rest);
+    var mend = world.cut(rest, far);
+    world.orders.areWaived = false;
+    lone.wipe().listing(List.of(lone)).start();
+    world.orders.giveWithItsOwnFile(lone, true);
+    store(lone);
+    world.runFor(ofSeconds(20));
+
+    mend.run();
+
+    store(rest.getFirst());
+    world.runFor(PROMISED);
+    rest.forEach(it -> assertFalse(isFenced(it)));
+  }
+
+  @Test
+  void aBackupOfTheOldHomeGivesWayOnOneNewMachine() {
+    create(3, 1);
+    var backup = old.getFirst().snapshot();
+    var fresh = loseAndReplace(true).fresh;
+    var before = store(far.getFirst());
+
+    fresh.getFirst().restore(backup).start();
+
+    world.settle();
+    assertEquals(before.epoch(), store(fresh.getFirst()).epoch());
+  }
+
+  @Test
+  void aBackupIsRestoredInPlaceOfTheNewHome() {
+    restoreWhileTheOldMachinesStayFenced(false);
+  }
+
+  @Test
+  void evenIfItRecoversAndRestartsOutOfReach() {
+    restoreWhileTheOldMachinesStayFenced(true);
+  }
+
+  private void restoreWhileTheOldMachinesStayFenced(boolean isOutOfReach) {
+    create(3, 1);
+    var kept = store(far.getFirst());
+    var backup = old.getFirst().kill().snapshot();
+    var fresh = loseAndReplace(true).fresh;
+    fresh.forEach(Machine::wipe);
+    Runnable mend = isOutOfReach ? world.isolate(fresh) : () -> {};
+
+    fresh.getFirst().restore(backup);
+    fresh.forEach(Machine::start);
+    var restored = store(fresh.getLast());
+    fresh.forEach(it -> it.kill().start());
+    mend.run();
+
+    assertNotEquals(kept.epoch(), restored.epoch());
+    assertEquals(kept.seq() + 1, restored.seq());
+    world.runFor(PROMISED).settle();
+    old.forEach(Machine::start);
+    assertUndisturbedFor(PROMISED);
+    assertFencedInTime(old);
+  }
+
+  @Test
+  void anOldFolderThatIsNotMarkedStaysFencedOnANewMachine() {
+    create(3, 1);
+    var image = old.getFirst().kill().snapshot();
+    var machine = loseAndReplace(true).fresh.getFirst();
+
+    machine.cutPower().restoreBlocks(image).start();
+
+    assertFencedInTime(List.of(machine));
+    world.runFor(PROMISED);
+    assertTrue(isFenced(machine));
+  }
+
+  @Test
+  void oldMachinesThatAreListedAgainBesideTheNewStopNothing() {
+    create(3, 1);
+    var fresh = loseAndReplace(false).fresh;
+    var all = Stream.concat(old.stream(), fresh.stream()).toList();
+    fresh.forEach(it -> it.listing(all).relist());
+
+    old.forEach(it -> it.listing(all).start());
+
+    assertUndisturbedFor(PROMISED);
+    assertFencedInTime(old);
+  }
+}
