@@ -16,7 +16,7 @@ let home: string;
 before(async () => {
   const flags = ['--regions', 'lisbon,sydney', '--replicas', '1', '--gateways', '1', '--auth'];
   cluster = await Cluster.start(...flags, '--retention', '2s');
-  token = cluster.token(3600);
+  token = cluster.token(3600, ['*'], 'ann');
   home = cluster.addresses('lisbon')[0] as string;
   const first = { topic: 'lisbon/acme/first', data: 1, keep: '1s' };
   await until('values can be kept', async () => (await call(home, 'publish', first)).seq);

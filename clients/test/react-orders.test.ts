@@ -77,8 +77,8 @@ const PAGE = `${HOOKS}
     }
 
     await change({ user: 'ann', token: 'ann' });
-    if (subs !== 'ids' && !paired) {
-      if (!(await until(() => run.errors.join().includes('token: {user, jwt}')))) return 'no cure is named';
+    if (subs !== 'ids') {
+      if (!(await until(() => run.errors.join().includes('pass its \`sub\` as \`user\`')))) return 'no cure is named';
       for (const step of steps) await change(step);
       show(undefined);
       return run.sent[0];
@@ -94,8 +94,9 @@ const PAGE = `${HOOKS}
 for (const form of ['text', 'function']) {
   for (const [promise, subs, paired] of [
     ["Bob uses his token and never Ann's, by its sub", 'ids', false],
-    ['a token with its user needs no sub', 'none', true],
-    ['a token with its user may have any sub', 'others', true],
+    ['so he does if each token comes with its user', 'ids', true],
+    ['a token with its user and no sub is never used', 'none', true],
+    ['a token with its user and another sub is never used', 'others', true],
     ['a bare token with no sub is never used', 'none', false],
     ['a bare token whose sub is not the user is never used', 'others', false],
   ]) {

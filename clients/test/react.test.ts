@@ -33,7 +33,7 @@ test("the docs' component shows the docs' fetchBoard, through a failing server a
     {
       '/token': () => ({
         user: 'ann',
-        jwt: rig.cluster.token(600, ['lisbon/acme/*', 'lisbon/_outbox/*']),
+        jwt: rig.cluster.token(600, ['lisbon/acme/*', 'lisbon/_outbox/*'], 'ann'),
       }),
       '/roadmap': () => (failures-- > 0 ? { error: 'down' } : rig.fetchBoard(topic).catch(String)),
     },

@@ -15,7 +15,7 @@ let publisher: Publisher;
 before(async () => {
   const flags = ['--regions', 'lisbon,sydney', '--replicas', '1', '--gateways', '1', '--auth'];
   cluster = await Cluster.start(...flags);
-  token = cluster.token(3600);
+  token = cluster.token(3600, ['*'], 'ann');
   publisher = new Publisher({ addresses: cluster.addresses('lisbon'), token });
 });
 after(() => cluster.stop());

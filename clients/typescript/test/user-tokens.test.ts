@@ -1,37 +1,54 @@
+// A JWT is used only for the user whom its `sub` names, whatever stands beside it.
+
 import { equal, throws } from 'node:assert/strict';
 import { test } from 'node:test';
-import { knownBug } from '../../test/marks.ts';
-import { type UserToken, UserTokens } from '../src/user-tokens.ts';
+import { type GivenToken, jwtFor, type UserToken } from '../src/user-tokens.ts';
 
-const jwt = (sub: string) => `h.${Buffer.from(JSON.stringify({ sub })).toString('base64url')}.s`;
+const withClaims = (json: string) => `h.${Buffer.from(json).toString('base64url')}.s`;
+const jwt = (sub?: string | number) => withClaims(JSON.stringify({ sub }));
+const CURE = /pass its `sub` as `user`/;
 
-function page() {
-  const tokens = new UserTokens();
-  return { signIn: (user: string | number) => tokens.readerFor(user) };
+const FORMS: Record<string, (user: string | number, jwt: string) => GivenToken> = {
+  bare: (_, jwt) => jwt,
+  "beside the page's user": (user, jwt) => ({ user, jwt }),
+};
+
+for (const [form, give] of Object.entries(FORMS)) {
+  const read = (user: string | number, jwt: string) => jwtFor(user, give(user, jwt));
+
+  test(`a page that has just loaded does not use Ann's stored JWT for Bob, ${form}`, () => {
+    for (const sub of ['ann', 'some login', '', undefined])
+      throws(() => read('bob', jwt(sub)), CURE);
+  });
+
+  test(`a token that was refused to another user still serves its own, ${form}`, () => {
+    equal(read('ann', jwt('ann')), jwt('ann'));
+    throws(() => read('ann', jwt('bob')), CURE);
+    equal(read('bob', jwt('bob')), jwt('bob'));
+    throws(() => read('bob', jwt('ann')), CURE);
+  });
+
+  test(`a sub names its user in any script, and as a number, ${form}`, () => {
+    for (const id of ['josé', '李', '🦊', 7, 0]) {
+      throws(() => read('bob', jwt(id)), CURE);
+      for (const user of [id, `${id}`]) equal(read(user, jwt(id)), jwt(id));
+    }
+  });
+
+  test(`a number that JavaScript rounds is not taken for its neighbour's id, ${form}`, () => {
+    throws(() => read('9007199254740992', withClaims('{"sub":9007199254740993}')), CURE);
+  });
 }
 
-test('a token of hers that is first seen after she has left is not used for Bob', () => {
-  const { signIn } = page();
-  const [anns, bobs] = [jwt('login of ann'), jwt('login of bob')];
-  signIn('ann');
-  const bob = signIn('bob');
-  throws(() => bob({ user: 'ann', jwt: anns }), /another user/);
-  equal(bob({ user: 'bob', jwt: bobs }), bobs);
-  equal(signIn('ann')({ user: 'ann', jwt: anns }), anns);
+test("a pair that names another user is not used, though its JWT is this user's", () => {
+  throws(() => jwtFor('bob', { user: 'ann', jwt: jwt('bob') }), /another user/);
 });
 
-test('an id is the same as a number and as text', () => {
-  equal(page().signIn(7)({ user: '7', jwt: jwt('a') }), jwt('a'));
-});
-
-test("a new user beside the last user's text gets nothing", () => {
-  const { signIn } = page();
-  signIn('ann')({ user: 'ann', jwt: jwt('a') });
-  throws(() => signIn('bob')({ user: 'bob', jwt: jwt('a') }), /last user's/);
+test("a pair's id is the same as a number and as text", () => {
+  equal(jwtFor(7, { user: '7', jwt: jwt(7) }), jwt(7));
 });
 
 test('an answer of another shape is an error that says what to pass', () => {
-  const ann = page().signIn('ann');
   const wrong: unknown[] = [
     undefined,
     null,
@@ -39,26 +56,5 @@ test('an answer of another shape is an error that says what to pass', () => {
     { user: 'ann', token: 'a.b.c' },
     { error: 401 },
   ];
-  for (const answer of wrong) throws(() => ann(answer as UserToken), /\{user, jwt\}/);
-});
-
-test("a pair is refused if its jwt's sub names an earlier user, whoever stands beside it", () => {
-  const { signIn } = page();
-  signIn('ann')(jwt('ann'));
-  throws(() => signIn('bob')({ user: 'bob', jwt: `${jwt('ann')}2` }), /names another user/);
-});
-
-test('and if it names the next user, whose token it then still is', () => {
-  const { signIn } = page();
-  const ann = signIn('ann');
-  ann({ user: 'ann', jwt: jwt('ann') });
-  throws(() => ann({ user: 'ann', jwt: jwt('bob') }), /names another user/);
-  equal(signIn('bob')({ user: 'bob', jwt: jwt('bob') }), jwt('bob'));
-});
-
-test("a page that has just loaded does not use Ann's stored jwt beside Bob's id", {
-  ...knownBug('pair-hides-another-users-token'),
-}, () => {
-  page().signIn('ann')({ user: 'ann', jwt: jwt('ann') });
-  throws(() => page().signIn('bob')({ user: 'bob', jwt: jwt('ann') }));
+  for (const answer of wrong) throws(() => jwtFor('ann', answer as UserToken), /\{user, jwt\}/);
 });
