@@ -17,7 +17,8 @@ const db = postgres.pool;
 await db.query(cluster.example('outbox.md', 'outbox.sql'));
 const addresses = cluster.addresses('lisbon');
 const lantern = new Lantern({ addresses, WebSocket });
-const relay = spawn(LAUNCHER, ['outbox', '--url', addresses.join(), '--database', postgres.url], {
+const flags = ['--url', addresses.join(), '--database', postgres.url, '--no-pulse'];
+const relay = spawn(LAUNCHER, ['outbox', ...flags], {
   cwd: cluster.folder,
   stdio: 'ignore',
 });

@@ -21,8 +21,13 @@ after(() => rig.stop());
 async function openEdited(t: TestContext, name: string) {
   const topic = `lisbon/${name}/board`;
   const { url, pool } = await rig.addDatabase(t, name);
-  rig.startRelay(t, { url });
+  rig.startRelay(t, { url, pulseUrl: null });
   const backend = { pool };
+  const pulse = setInterval(
+    () => backend.pool.query('select lantern_pulse()').catch(() => {}),
+    500,
+  );
+  t.after(() => clearInterval(pulse));
   const fetchBoard = () => rig.docs.fetchBoard(backend.pool, topic);
   const page = rig.follow(rig.connect(t, 'sydney'), topic, fetchBoard);
   const isRight = async () => isDeepStrictEqual(page.cards, (await fetchBoard()).board);
@@ -33,6 +38,7 @@ async function openEdited(t: TestContext, name: string) {
     pool,
     url,
     page,
+    stopPulse: () => clearInterval(pulse),
     soonHonest: (limitMs?: number) =>
       soon('the page is right, or not live', () => page.state !== 'live' || isRight(), limitMs),
     async moveAndEdit() {
@@ -63,12 +69,26 @@ test('a page does not stay live with an event that misdescribes its change', {
   await soonHonest();
 });
 
-test('nor when the application moves to a copy and the relay does not', {
-  ...knownBug('known-app-moved'),
-}, async (t) => {
+test('nor when the application moves to a copy and the relay does not', async (t) => {
   const { moveAndEdit, soonHonest } = await openEdited(t, 'moved');
   await moveAndEdit();
   await soonHonest();
+});
+
+test('nor when that application has never sent a pulse', async (t) => {
+  const topic = 'lisbon/pulseless/board';
+  const { url, pool } = await rig.addDatabase(t, 'pulseless');
+  const relay = rig.startRelay(t, { url, pulseUrl: null });
+  const page = rig.follow(rig.connect(t, 'sydney'), topic, () => rig.docs.fetchBoard(pool, topic));
+  await until('the relay has begun', () => relay.log.includes('claimed the boards of lisbon'));
+  await rig.edit(topic, 1, pool);
+  await until('the page has the edit', () => Object.keys(page.cards ?? {}).length === 1);
+  await rig.postgres.failOver();
+  const moved = rig.postgres.connect(rig.postgres.url.replace(/postgres$/, 'pulseless'));
+  t.after(() => moved.end());
+  await rig.edit(topic, 1, moved);
+  await soon('the page says so', () => page.state === 'lagging');
+  equal(page.lives, 0);
 });
 
 test('nor when an idle backend stays behind too, and sends its pulse', {
@@ -89,7 +109,8 @@ test('such a page does not stay live for good, since it looks again while nobody
 });
 
 test('a pulse inside an open transaction does not silence the others', async (t) => {
-  const { pool, url, page } = await openEdited(t, 'held');
+  const { pool, url, page, stopPulse } = await openEdited(t, 'held');
+  stopPulse();
   await pool.query('select lantern_pulse()');
   await beginPulse(t, url);
   rig.recipe.withPulse(pool);
@@ -105,7 +126,7 @@ test("a pulse is recorded while that of another schema's outbox commits", async 
     const pool = rig.postgres.connect(url);
     t.after(() => pool.end());
     await pool.query(rig.cluster.example('outbox.md', 'outbox.sql'));
-    const relay = rig.startRelay(t, { url, flags: ['--name', name] });
+    const relay = rig.startRelay(t, { url, flags: ['--name', name], pulseUrl: null });
     await until('its relay has begun', () => relay.log.includes('has claimed'));
     return { url, pool };
   };
@@ -119,7 +140,7 @@ test("a pulse is recorded while that of another schema's outbox commits", async 
 test("a relay soon follows its database's name, though the old primary has gone silent", async (t) => {
   const topic = 'lisbon/vanished/board';
   const gate = await Gate.before(t, rig.postgres.url);
-  const relay = rig.startRelay(t, { url: gate.url });
+  const relay = rig.startRelay(t, { url: gate.url, pulseUrl: null });
   await until('it has begun', () => relay.log.includes('claimed the boards of lisbon'));
   await rig.heartbeat();
   await rig.postgres.failOver();

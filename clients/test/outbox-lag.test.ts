@@ -19,7 +19,7 @@ after(() => rig.stop());
 async function relayStuckInScan(t: TestContext) {
   const gate = await Gate.before(t, rig.postgres.url);
   const admin = `127.0.0.1:${await freePort()}`;
-  rig.startRelay(t, { url: gate.url, flags: ['--admin', admin] });
+  rig.startRelay(t, { url: gate.url, pulseUrl: rig.postgres.url, flags: ['--admin', admin] });
   await rig.heartbeat();
   gate.hold(FULL_SCAN);
   await until('a scan is held', () => gate.isHolding);
@@ -103,7 +103,7 @@ test('a relay that takes over from another does not say that old rows are on tim
   const gate = await Gate.before(t, rig.postgres.url);
   const greeting = 'select pg_postmaster_start_time()';
   gate.hold(greeting);
-  const second = rig.startRelay(t, { url: gate.url });
+  const second = rig.startRelay(t, { url: gate.url, pulseUrl: rig.postgres.url });
   await until('it has connected', () => gate.isHolding);
   await rig.heartbeat();
   await end(first, 'SIGKILL');

@@ -243,7 +243,7 @@ test('a generation starts when part of a composite type changes, at any depth', 
 
 test('an edit that comes after a generation is not sent under the one before', async (t) => {
   const gate = await Gate.before(t, rig.postgres.url);
-  rig.startRelay(t, { url: gate.url });
+  rig.startRelay(t, { url: gate.url, pulseUrl: rig.postgres.url });
   const { topic } = await openEdited(t);
   const generation = () => generationIn(rig.postgres.pool, topic);
   const before = (await generation()).number;
@@ -260,7 +260,7 @@ test('an edit that comes after a generation is not sent under the one before', a
 
 test("a board that is made again during its deletion's reset still gets one", async (t) => {
   const gate = await Gate.before(t, rig.postgres.url);
-  rig.startRelay(t, { url: gate.url, flags: ['--name', 'remade'] });
+  rig.startRelay(t, { url: gate.url, pulseUrl: rig.postgres.url, flags: ['--name', 'remade'] });
   await rig.heartbeat();
   const topic = 'lisbon/remade/board';
   const LAST_STEP = 'select topic, 0, format';

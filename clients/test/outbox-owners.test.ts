@@ -92,7 +92,7 @@ test('two relays that find the same event reset its board once', async (t) => {
   const seq = async () => (await rig.fetchBoard(topic)).seq;
   const gate = await Gate.before(t, rig.postgres.url);
   gate.hold(ASK_FOR_RESETS);
-  const first = rig.startRelay(t, { url: gate.url });
+  const first = rig.startRelay(t, { url: gate.url, pulseUrl: rig.postgres.url });
   await until('the first is held', () => gate.isHolding);
   rig.startRelay(t);
   await until('the second has reset it', async () => (await seq()) > 1);

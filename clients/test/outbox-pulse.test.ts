@@ -23,7 +23,7 @@ const hasFollowed = async (backend: pg.Pool) =>
   (await backend.query('show port')).rows[0].port === `${rig.postgres.port}`;
 
 test("the manual's backend follows its database's name, even if the relays stay behind", async (t) => {
-  rig.startRelay(t);
+  rig.startRelay(t, { pulseUrl: null });
   await rig.heartbeat();
   const backend = rig.recipe.withPulse(quietPool(await rig.postgres.namedUrl(t)));
   t.after(() => backend.end());
@@ -37,7 +37,7 @@ test("the manual's backend follows its database's name, even if the relays stay 
 test("a pulse on connections with no lifetime, as in 0.6.0's manual, follows the relays", async (t) => {
   const topic = 'lisbon/pulse/board';
   const url = await rig.postgres.namedUrl(t);
-  rig.startRelay(t, { url });
+  rig.startRelay(t, { url, pulseUrl: null });
   await rig.heartbeat();
   const backend = quietPool(url);
   const pulse = setInterval(() => backend.query('select lantern_pulse()').catch(() => {}), 3_000);
@@ -59,7 +59,7 @@ test('a pulse fails no edit while the relays are away', async (t) => {
   const topic = 'lisbon/pulse/unrelayed';
   const { url, pool } = await rig.addDatabase(t, 'unrelayed');
   await rig.edit(topic, 1, pool);
-  const relay = rig.startRelay(t, { url });
+  const relay = rig.startRelay(t, { url, pulseUrl: null });
   await until('it has relayed', async () => (await pool.query('table outbox')).rowCount === 0);
   relay.kill('SIGKILL');
   await once(relay, 'exit');
@@ -86,7 +86,7 @@ test('nor one in a repeatable read, though another pulse has come since it began
   const topic = 'lisbon/pulse/repeatable';
   const { url, pool } = await rig.addDatabase(t, 'repeatable');
   await rig.edit(topic, 1, pool);
-  rig.startRelay(t, { url });
+  rig.startRelay(t, { url, pulseUrl: null });
   await until('it has relayed', async () => (await pool.query('table outbox')).rowCount === 0);
 
   const session = await pool.connect();

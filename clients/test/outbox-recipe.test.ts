@@ -6,10 +6,11 @@ import { after, before, type TestContext, test } from 'node:test';
 import { checksum } from '../typescript/src/checksum.ts';
 import { range } from '../typescript/test/fakes.ts';
 import { answers, end, freePort, until } from './cluster.ts';
-import { Rig } from './outbox-rig.ts';
+import { type RelayOptions, Rig } from './outbox-rig.ts';
 
 let rig: Rig;
 let count = 0;
+const FORGET_PULSES = `delete from public_lantern.lantern_generations where home like '/pulse%'`;
 const query = (sql: string, values?: unknown[]) => rig.postgres.pool.query(sql, values);
 const withChecksum = (topic: string) => rig.recipe.fetchBoard(rig.postgres.pool, topic);
 const withoutChecksum = (topic: string) => rig.fetchBoard(topic);
@@ -22,9 +23,9 @@ before(async () => {
 });
 after(() => rig.stop());
 
-async function startEdited(t: TestContext, flags?: string[]) {
+async function startEdited(t: TestContext, options?: RelayOptions) {
   const topic = `lisbon/recipe/${++count}`;
-  const relay = rig.startRelay(t, { flags });
+  const relay = rig.startRelay(t, options);
   await rig.heartbeat();
   await rig.edit(topic);
   await rig.drained(topic);
@@ -154,29 +155,48 @@ test("a relay replaces 0.5.0's function, which names no board, and starts no gen
   deepEqual([board, number], [topic, before.number]);
 });
 
-test('pages lag while no backend has a pulse, and are live again with no load', async (t) => {
+test('pages lag until a backend has a pulse and after it stops, and are live again with no load', async (t) => {
   const admin = `127.0.0.1:${await freePort()}`;
-  const { topic, relay } = await startEdited(t, ['--admin', admin]);
+  const readyz = `http://${admin}/readyz`;
+  await query(FORGET_PULSES).catch(() => {}); // No relay may have made the table yet.
+  const { topic, relay } = await startEdited(t, { flags: ['--admin', admin], pulseUrl: null });
+  const page = rig.follow(rig.connect(t, 'sydney'), topic, () => withChecksum(topic));
+  const lagsAndGetsEdits = async () => {
+    await rig.agree([page], 'lagging');
+    match(await (await fetch(readyz)).text(), /no backend has called.*every 3 s.*--no-pulse/);
+    await rig.edit(topic);
+    await rig.agree([page], 'lagging');
+  };
+  await lagsAndGetsEdits();
+  equal(page.lives, 0);
+  match(relay.log, /select lantern_pulse\(\)/);
+
   const backend = startBackend(t);
-  const page = await open(t, topic, withChecksum);
+  await rig.agree([page]);
+  const logged = relay.log.match(/no backend/g)?.length;
   for (let beats = 0; beats < 3; beats++) await rig.heartbeat();
   const { loads, lives } = page;
-  deepEqual([page.state, lives, /lantern_pulse/.test(relay.log)], ['live', 1, false]);
+  deepEqual([page.state, lives, relay.log.match(/no backend/g)?.length], ['live', 1, logged]);
 
   await backend.end();
-  await rig.agree([page], 'lagging');
-  match(await (await fetch(`http://${admin}/readyz`)).text(), /no backend has called/);
-  await rig.edit(topic);
-  await rig.agree([page], 'lagging');
+  await lagsAndGetsEdits();
 
-  await query(`${/run: (delete .*)/.exec(relay.log)?.[1]}`);
+  startBackend(t);
   await rig.agree([page]);
-  await until('it is ready', () => answers(`http://${admin}/readyz`));
+  await until('it is ready', () => answers(readyz));
   equal(page.loads, loads);
 });
 
+test('with --no-pulse, pages are live without one', async (t) => {
+  await query(FORGET_PULSES).catch(() => {});
+  const { topic, relay } = await startEdited(t, { flags: ['--no-pulse'], pulseUrl: null });
+  await open(t, topic, withChecksum);
+  equal(/lantern_pulse/.test(relay.log), false);
+});
+
 test('only a role that may update the boards can send the pulse', async (t) => {
-  await startEdited(t);
+  await startEdited(t, { pulseUrl: null });
+  await query(FORGET_PULSES);
   await query(`create role guest login; create role editor login;
     grant update (cards) on boards to editor; grant editor to guest; alter role guest noinherit`);
   const guest = rig.postgres.connect(rig.postgres.url.replace('app@', 'guest@'));
@@ -188,10 +208,11 @@ test('only a role that may update the boards can send the pulse', async (t) => {
 });
 
 test('an application moves to a copy without its relay, and the pulse tells its pages', async (t) => {
-  const { topic } = await startEdited(t);
+  const { topic } = await startEdited(t, { pulseUrl: null });
+  const old = rig.postgres.url;
+  const backend = startBackend(t, old);
   const page = await open(t, topic, withChecksum);
   await rig.heartbeat();
-  const old = rig.postgres.url;
   await rig.postgres.failOver();
   await rig.edit(topic);
   const left = rig.postgres.connect(old);
@@ -201,9 +222,6 @@ test('an application moves to a copy without its relay, and the pulse tells its 
   await until('a heartbeat has passed', async () => (await beat()) > first + 1);
   equal(page.state, 'live', 'or else the test cannot tell that it is the pulse which acts');
 
-  // As if the backend had sent the pulse until it moved.
-  const backend = startBackend(t, old);
-  await backend.query('select');
   await backend.end();
   startBackend(t);
   await until('the page says so', () => page.state === 'lagging');

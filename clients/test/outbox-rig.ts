@@ -5,6 +5,7 @@ import type { TestContext } from 'node:test';
 import { pathToFileURL } from 'node:url';
 import { isDeepStrictEqual } from 'node:util';
 import { Lantern, type TopicState } from 'lantern-client';
+import pg from 'pg';
 import WebSocket from 'ws';
 import { range } from '../typescript/test/fakes.ts';
 import { Cluster, end, LAUNCHER, until } from './cluster.ts';
@@ -26,6 +27,8 @@ export interface RelayOptions {
   heap?: string;
   env?: object;
   replicas?: string;
+  /** Where a backend sends the pulse: by default to the relay's `url`, and with `null` nowhere. */
+  pulseUrl?: string | null;
 }
 
 // biome-ignore lint/suspicious/noExplicitAny: the docs' examples are plain JavaScript.
@@ -38,6 +41,32 @@ export function soon(what: string, holds: () => unknown, limitMs = 15_000): Prom
     if (Date.now() > deadlineMs) throw new Error(`gave up waiting until ${what}`);
     return holds();
   });
+}
+
+/**
+ * Sends the pulse until the test ends. It keeps no connection, which a restore would have to wait
+ * for. It soon repeats a call that failed, as the first ones do until a relay has made the function.
+ */
+function sendPulse(t: TestContext, connectionString: string): void {
+  let hasEnded = false;
+  const pulse = async () => {
+    if (hasEnded) return;
+    const backend = new pg.Client({ connectionString, connectionTimeoutMillis: 2_000 });
+    const waitMs = await backend
+      .on('error', () => {})
+      .connect()
+      .then(() => backend.query('select lantern_pulse()'))
+      .then(
+        () => 2_000,
+        () => 200,
+      );
+    backend.end().catch(() => {});
+    setTimeout(pulse, waitMs).unref();
+  };
+  t.after(() => {
+    hasEnded = true;
+  });
+  pulse();
 }
 
 /** A real PostgreSQL and a real cluster, with the docs' tables and code between them. */
@@ -97,6 +126,7 @@ export class Rig {
       t.diagnostic(`${text}`.trim());
     });
     t.after(() => end(relay, 'SIGKILL'));
+    if (options.pulseUrl !== null) sendPulse(t, options.pulseUrl ?? url);
     return logged;
   }
 

@@ -16,7 +16,9 @@
 
 **Fix, for any move.** The backend sends [a pulse](../pulse-and-checksum.md) to the database that it uses. The manual's recipe and the example do.
 
-**Test.** The last in `outbox-recipe.test.ts`. With no pulse a page still stays `live` and wrong, which has a marked test in `outbox-blind-spots.test.ts`.
+**Fix, for an application with no pulse.** Up to 0.7.0 the first pulse turned the check on, so the default was unsafe. Now no pulse counts as a stopped pulse: pages say `lagging`, events flow, and the relay names the cure. `--no-pulse` waives it. The waiver is a flag, and no longer a row's absence, since a restore can remove a row. The price is an upgrade step, and up to 8 s of `lagging` when the very first relay starts, because the backend's call fails until that relay has made the function.
+
+**Tests.** The two on a move in `outbox-blind-spots.test.ts`, and those on the pulse in `outbox-recipe.test.ts`.
 
 ## Why nothing can do without the pulse
 

@@ -45,6 +45,8 @@ outbox:
   # The public URL of the region, once it has a public certificate. Default: REGION-clients, checked
   # against the cluster's own authority.
   url: ""
+  # Only if your backend can send no pulse. docs/outbox.md says what that costs.
+  noPulse: false
   nodeSelector: {}
   tolerations: []
 

@@ -24,6 +24,9 @@ spec:
             - --admin=0.0.0.0:9400
             # A file, so that a renewed token needs no restart.
             - --token-file=/keys/token
+            {{- if .Values.outbox.noPulse }}
+            - --no-pulse
+            {{- end }}
             {{- if .Values.outbox.url }}
             - {{ print "--url=" .Values.outbox.url | quote }}
             {{- else if include "lantern.isPlain" . }}

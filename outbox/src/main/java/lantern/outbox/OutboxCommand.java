@@ -59,6 +59,14 @@ public final class OutboxCommand implements Subcommand, Callable<Void> {
       description = "Serve /healthz, /readyz and /metrics here.")
   private @Nullable InetSocketAddress admin;
 
+  @Option(
+      names = "--no-pulse",
+      description =
+          "Let pages be live though no backend calls lantern_pulse(). If the application then moves"
+              + " to another database without its relays, open pages are live and wrong for up to"
+              + " 11 minutes.")
+  private boolean noPulse;
+
   /** Accepted and ignored, as older command lines have it. A relay keeps nothing on disk. */
   @SuppressWarnings("unused")
   @Option(names = "--data", hidden = true)
@@ -103,7 +111,7 @@ public final class OutboxCommand implements Subcommand, Callable<Void> {
       read(file); // A missing file is reported now, and by name.
       builder.token(() -> permits.noting(read(file)));
     }
-    var relay = new OutboxPoller(new Database(database), name, builder, permits);
+    var relay = new OutboxPoller(new Database(database), name, builder, permits, new Pulse(noPulse));
     if (admin != null) new OutboxAdmin(relay::report).listen(admin);
     relay.run();
     return null;

@@ -44,7 +44,7 @@ public final class OutboxPoller {
   private final String setUpScript;
   private final Resets resets;
   private final Standbys standbys = new Standbys();
-  private final Pulse pulse = new Pulse();
+  private final Pulse pulse;
   private final Map<String, HomePublisher> homes = new ConcurrentHashMap<>();
 
   /** The boards that no home can take. Their rows stay where they are. */
@@ -59,8 +59,12 @@ public final class OutboxPoller {
   /**
    * @param name tells this database's heartbeats from others'; by default it is the database's own
    */
-  public OutboxPoller(
-      Database database, @Nullable String name, Publisher.Builder builder, Permits permits)
+  OutboxPoller(
+      Database database,
+      @Nullable String name,
+      Publisher.Builder builder,
+      Permits permits,
+      Pulse pulse)
       throws IOException {
     try (var script =
         requireNonNull(OutboxPoller.class.getResourceAsStream("/lantern/outbox.sql"))) {
@@ -70,6 +74,7 @@ public final class OutboxPoller {
     this.name = name;
     this.publishers = Publishers.of(builder);
     this.permits = permits;
+    this.pulse = pulse;
     this.resets = new Resets(database, topic -> backlogOf(topic).wake(topic));
     this.loops =
         List.of(
