@@ -20,18 +20,9 @@ const EDIT = `with board as (
 const SNAPSHOT = `select topic, cards as board, seq::int,
   lantern_generation(topic, pg_typeof(boards)) as generation from boards where id = 1`;
 
-test('a project moves to a home with a residency list, while it is edited and watched', async (t) => {
-  const rig = await Rig.start('--residency', 'sydney=');
+/** The guide's page, on the database's only board. */
+async function openMovable(rig: Rig, lantern: Lantern) {
   const { cluster, postgres } = rig;
-  const [lisbon, sydney] = [cluster.addresses('lisbon'), cluster.addresses('sydney')];
-  await postgres.pool.query('alter table boards add id serial');
-  rig.startRelay(t, { replicas: `${lisbon}`, flags: ['--home', `sydney=${sydney}`] });
-  const access = { addresses: lisbon, homes: { sydney }, token: cluster.token(3_600) };
-  const lantern = new Lantern({ ...access, WebSocket, onError() {} });
-  t.after(() => lantern.close());
-  t.after(() => rig.stop());
-  await rig.edit('lisbon/acme/roadmap');
-
   const file = join(cluster.folder, 'page.mjs');
   const follow = cluster.example('client.md', 'follow.mjs');
   writeFileSync(file, follow + cluster.example('guides/move-a-project.md', 'follow-moves.mjs'));
@@ -47,6 +38,22 @@ test('a project moves to a home with a residency list, while it is edited and wa
       return page.state === 'live' && isDeepStrictEqual(page.cards, snapshot?.board);
     });
   await agree();
+  return { page, fetchBoard, agree };
+}
+
+test('a project moves to a home with a residency list, while it is edited and watched', async (t) => {
+  const rig = await Rig.start('--residency', 'sydney=');
+  const { cluster, postgres } = rig;
+  const [lisbon, sydney] = [cluster.addresses('lisbon'), cluster.addresses('sydney')];
+  await postgres.pool.query('alter table boards add id serial');
+  rig.startRelay(t, { replicas: `${lisbon}`, flags: ['--home', `sydney=${sydney}`] });
+  const access = { addresses: lisbon, homes: { sydney }, token: cluster.token(3_600) };
+  const lantern = new Lantern({ ...access, WebSocket, onError() {} });
+  t.after(() => lantern.close());
+  t.after(() => rig.stop());
+  await rig.edit('lisbon/acme/roadmap');
+
+  const { fetchBoard, agree } = await openMovable(rig, lantern);
 
   for (let card = 0; card < 20; card++) {
     await postgres.pool.query(EDIT, [`card ${card}`]);
@@ -57,6 +64,28 @@ test('a project moves to a home with a residency list, while it is edited and wa
   await rig.drained();
   await agree();
   equal((await fetchBoard()).topic, 'sydney/acme/roadmap');
+  await postgres.pool.query(EDIT, ['after the move']);
+  await agree();
+});
+
+test('a page follows its board to a live home, though the old home is gone', async (t) => {
+  const rig = await Rig.start();
+  const { cluster, postgres } = rig;
+  await postgres.pool.query('alter table boards add id serial');
+  rig.startRelay(t, { replicas: `${cluster.addresses('sydney')}` });
+  const lantern = rig.connect(t, 'sydney');
+  t.after(() => rig.stop());
+  await rig.edit('lisbon/acme/roadmap');
+  const { page, agree } = await openMovable(rig, lantern);
+
+  const random = t.mock.method(Math, 'random', () => 0); // The page draws its shortest wait.
+  await cluster.control('kill', 'lisbon-1');
+  await until('it is cut off', () => page.state === 'cut_off');
+  random.mock.restore();
+  await postgres.pool.query(cluster.example('guides/move-a-project.md', 'move-project.sql'));
+  await postgres.pool.query(EDIT, ['while its old home is down']);
+  await sleep(30_000);
+  await agree();
   await postgres.pool.query(EDIT, ['after the move']);
   await agree();
 });

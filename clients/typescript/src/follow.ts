@@ -2,11 +2,12 @@ import { backoffMs, reconnectMs, STABLE_MS } from './backoff.ts';
 import { Checksums } from './checksum.ts';
 import { type Moment, now, steadyMs } from './clock.ts';
 import type { Connection } from './connection.ts';
+import { CutOffLooks } from './cut-off.ts';
 import { Delivery } from './delivery.ts';
 import { LanternError, notify } from './error.ts';
 import { type Generation, Heartbeats } from './heartbeat.ts';
 import { Landmark } from './landmark.ts';
-import { type Checked, type Loaded, Loader } from './snapshot.ts';
+import { type Checked, checkTopic, type Loaded, Loader } from './snapshot.ts';
 import type {
   LanternEvent,
   Position,
@@ -27,6 +28,11 @@ export interface FollowOptions<T = unknown>
    * `latest`, and events that it already holds may follow. Show nothing once `signal` is aborted.
    */
   load(latest: Position, signal: AbortSignal): Loaded | Promise<Loaded>;
+  /**
+   * Fetches a snapshot and shows nothing. While the board is `cut_off`, this is called now and then
+   * to learn whether it has moved to another topic. Without it, `load` is.
+   */
+  peek?(latest: Position, signal: AbortSignal): Loaded | Promise<Loaded>;
   /** Each event after the snapshot. If it throws or rejects, the board is loaded again. */
   onEvent(event: LanternEvent<T>): unknown;
   /**
@@ -79,6 +85,11 @@ const MAX_MOVES = 3;
 
 const epochOf = ({ cursor }: Position) => cursor.replace(/-\d+$/, '');
 
+const noSnapshot = (topic: string, cause: unknown) =>
+  new LanternError('no_snapshot', `${topic}: load failed: ${cause}`);
+
+const startOf = (topic: string): Position => ({ topic, seq: 0, cursor: '0' });
+
 const isOfOtherEpoch = ({ seq, cursor }: Checked, latest: Position) =>
   cursor !== `${epochOf(latest)}-${seq}` && `${cursor}`.endsWith(`-${seq}`);
 
@@ -101,6 +112,7 @@ export class Follower {
   readonly #surface: Surface;
   readonly #loader: Loader;
   readonly #checksums: Checksums;
+  readonly #cutOffLooks = new CutOffLooks((signal) => this.#lookWhileCutOff(signal));
   #subscription: Subscription | undefined;
   #delivery: Delivery | undefined;
   #heartbeats: Heartbeats | undefined;
@@ -117,6 +129,10 @@ export class Follower {
   #ahead: { readonly epoch: string; readonly seq: number } | undefined;
   /** The last snapshot's generation, while none has had the board since its topic was empty. */
   #lastEmpty: Generation | undefined;
+  /** How far the replica is known to have got, unless that is being asked anew. */
+  #latest: Position | undefined;
+  /** It has unsubscribed only to load while it is cut off, and goes on saying `cut_off`. */
+  #staysCutOff = false;
   #failures = 0;
   #refusals = 0;
   #isRefused = false;
@@ -140,6 +156,7 @@ export class Follower {
   close(): void {
     this.#closed = true;
     this.#leave();
+    this.#cutOffLooks.stop();
     this.#landmark?.close();
     this.#loader.close();
     this.#surface.close();
@@ -159,29 +176,29 @@ export class Follower {
 
   #findLatest(): void {
     this.#leave();
+    this.#latest = undefined;
     const load = (latest: Position) => this.#load(latest);
     this.#subscription = this.#host.subscribe(this.#topic, {
       onEvent: () => {},
       onReset: load,
       onCaughtUp: load,
-      onState: (state) =>
-        this.#show(state === 'connecting' || state === 'closed' ? state : 'catching_up'),
+      onState: (state) => {
+        this.#note(state);
+        this.#show(state === 'connecting' || state === 'closed' ? state : 'catching_up');
+      },
       onError: this.#refused,
     });
     if (this.#wantsPreview) this.#timer = setTimeout(() => this.#preview(), PREVIEW_AFTER_MS);
   }
 
-  async #preview(): Promise<void> {
+  async #preview(retries = true): Promise<void> {
     const step = this.#step;
     try {
-      await this.#loader.load(
-        { topic: this.#topic, seq: 0, cursor: '0' },
-        () => step === this.#step,
-      );
+      await this.#loader.load(startOf(this.#topic), () => step === this.#step);
       this.#wantsPreview = false;
     } catch (cause) {
       if (step !== this.#step) return;
-      this.#timer = setTimeout(() => this.#preview(), reconnectMs(this.#failures++));
+      if (retries) this.#timer = setTimeout(() => this.#preview(), reconnectMs(this.#failures++));
       this.#loadFailed(cause);
     }
   }
@@ -249,11 +266,13 @@ export class Follower {
     this.#delivery = delivery;
     this.#loadedAtMs = steadyMs();
     this.cursor = cursorAt(seq);
+    this.#latest = latest;
     this.#subscription = this.#host.subscribe(this.#topic, {
       // A snapshot may hold events that are still in an outbox. A cursor for those would be reset,
       // so they are read and skipped.
       cursor: cursorAt(latest.seq <= fence ? latest.seq : Math.min(seq, latest.seq)),
       onEvent: (event) => {
+        if (event.seq > latest.seq) this.#latest = event;
         if (event.seq <= Math.max(seq, fence)) {
           if (!isProven) doubt(RECHECK_AFTER_MS);
           return;
@@ -265,6 +284,7 @@ export class Follower {
       onCaughtUp: (position) =>
         delivery.afterHeld(() => notify(this.#options.onCaughtUp, position)),
       onState: (state) => {
+        this.#note(state);
         boardState = state;
         changed();
       },
@@ -306,6 +326,52 @@ export class Follower {
       this.#startOver(0);
     };
     this.#lookTimer ??= setTimeout(look, soonestMs + (Math.random() * this.#lookAfterMs) / 3);
+  }
+
+  /** Takes each state of the topic's own subscription, whatever the page is told. */
+  #note(state: TopicState): void {
+    this.#cutOffLooks.note(state);
+    if (state !== 'catching_up' && state !== 'closed') this.#staysCutOff = false;
+  }
+
+  #lookWhileCutOff(signal: AbortSignal): void {
+    const { topic, seq, cursor } = this.#latest ?? startOf(this.#topic);
+    if (this.#options.peek) void this.#peek({ topic, seq, cursor }, signal);
+    else if (!this.#latest) void this.#preview(false);
+    else {
+      this.#staysCutOff = true;
+      void this.#load({ topic, seq, cursor });
+    }
+  }
+
+  /** The page is left as it is, so it needs no load when the cut ends, even if this fails. */
+  async #peek(latest: Position, signal: AbortSignal): Promise<void> {
+    let snapshot: Loaded;
+    try {
+      snapshot = await this.#options.peek?.(latest, signal);
+    } catch (cause) {
+      if (!signal.aborted) this.#host.report(noSnapshot(this.#topic, cause));
+      return;
+    }
+    try {
+      if (!signal.aborted) checkTopic(snapshot, this.#topic);
+    } catch (cause) {
+      this.#loadFailed(cause);
+    }
+  }
+
+  /** A load that failed may have drawn. Retries at the usual pace would flood the backend. */
+  #startOverAfterCut(): void {
+    this.#subscription = this.#host.subscribe(this.#topic, {
+      onEvent() {},
+      onReset() {},
+      onState: (state) => {
+        this.#note(state);
+        if (state === 'live' || state === 'lagging') this.#startOver(Math.random() * CROWD_MS);
+        else this.#show(state);
+      },
+      onError: this.#refused,
+    });
   }
 
   /** A standby or a cache is slow to get a new board, so its events are shown, but not as `live`. */
@@ -361,6 +427,10 @@ export class Follower {
   /** A reset can reach a whole region at once, and the wait spares the snapshot's server. */
   #startOver(waitMs?: number): void {
     this.#leave();
+    if (this.#staysCutOff) {
+      this.#startOverAfterCut();
+      return;
+    }
     this.#timer = setTimeout(() => this.#findLatest(), waitMs ?? reconnectMs(this.#failures++));
     this.#show('catching_up');
   }
@@ -370,6 +440,8 @@ export class Follower {
     if (error.code === 'forbidden' || error.code === 'unknown_home') {
       this.#leave();
       this.#isRefused = true;
+      this.#staysCutOff = false;
+      this.#cutOffLooks.stop();
       if (error.code === 'forbidden') {
         // No preview may bring back a board that this user must not see.
         this.#wantsPreview = false;
@@ -398,6 +470,7 @@ export class Follower {
     clearTimeout(this.#lookTimer);
     this.#lookTimer = undefined;
     this.#subscription?.close();
+    this.#cutOffLooks.note('closed');
     this.#delivery?.close();
     this.#heartbeats?.close();
     this.#heartbeats = undefined;
@@ -405,14 +478,14 @@ export class Follower {
   }
 
   #loadFailed(cause: unknown): void {
-    const error = new LanternError('no_snapshot', `${this.#topic}: load failed: ${cause}`);
+    const error = noSnapshot(this.#topic, cause);
     notify(this.#options.onLoadError, error);
     this.#host.report(error);
   }
 
   /** A subscription that is closed has not ended the board: only `end` does. */
   #show(state: TopicState): void {
-    if (state !== 'closed') this.#enter(state);
+    if (state !== 'closed' && !(state === 'catching_up' && this.#staysCutOff)) this.#enter(state);
   }
 
   #showLag(lagMs: number | null): void {
