@@ -1,11 +1,13 @@
 // What support staff are told when a replica does not know the whole story.
 
-import { deepEqual, match, notEqual } from 'node:assert/strict';
+import { deepEqual, equal, match, notEqual } from 'node:assert/strict';
+import { join } from 'node:path';
 import { type TestContext, test } from 'node:test';
 import type { Page } from 'playwright-core';
-import { Cluster, type Replica, until } from './cluster.ts';
+import { Cluster, LAUNCHER, type Replica, until } from './cluster.ts';
 import { jsonCall } from './json-call.ts';
 import { RawSocket, tokenOf } from './people.ts';
+import { output } from './programs.ts';
 import { launchChromium } from './web.ts';
 
 const topic = 'sydney/acme/roadmap';
@@ -15,7 +17,7 @@ async function start(t: TestContext) {
   const cluster = await Cluster.start('--regions', 'lisbon,sydney', '--replicas', '1', '--auth');
   t.after(() => cluster.stop());
   const [lisbon, sydney] = cluster.replicas as [Replica, Replica];
-  const staff = tokenOf(cluster, { admin: true, subscribe: ['*'], publish: ['*'] });
+  const staff = tokenOf(cluster, { admin: true, subscribe: ['*'], publish: ['*'], reset: ['*'] });
   const alice = tokenOf(cluster, { subscribe: ['*'], presence: ['*'] }, { sub: 'alice' });
   const ask = (path: string) => jsonCall(`${lisbon.admin}/v1/${path}`, staff);
   const store = (key: string) =>
@@ -29,7 +31,7 @@ async function start(t: TestContext) {
     await page.goto(`${lisbon.admin}/${fragment}`);
     return page;
   };
-  return { cluster, lisbon, sydney, alice, ask, store, open };
+  return { cluster, lisbon, sydney, alice, staff, ask, store, open };
 }
 
 const eventsOn = (page: Page) => page.getByRole('region', { name: 'Events' }).innerText();
@@ -80,6 +82,35 @@ test('a lookup of a topic says that its home is cut off', async (t) => {
   const page = await open(`#support?topic=${topic}`);
 
   match(await eventsOn(page), /the latest is #1|cut off/);
+});
+
+test("a viewer's `behind` counts no reset's jump, and is unknown during a cut", async (t) => {
+  const { cluster, lisbon, sydney, alice, staff, ask, store, open } = await start(t);
+  const viewer = new RawSocket(t, lisbon.client, alice, { type: 'subscribe', topic });
+  const record = async () => (await ask('cluster/connections?sub=alice')).connections[0];
+  const isLevel = async () => (await record()).topics[0].behind === 0;
+  await until('she has subscribed', () => viewer.all('subscribed').length);
+  await until('she lacks nothing', isLevel);
+  await jsonCall(`${sydney.client}/v1/publish`, staff, { topic, reset: true, seq: 4e12 });
+  await until('she is reset', () => viewer.all('reset').length);
+  equal((await record()).earlier_topics[0].behind, null);
+  await until('she lacks nothing again', isLevel);
+
+  await cluster.control('cut', 'sydney');
+  await store('one');
+  await until('she is cut off', () => viewer.all('status').at(-1).state === 'cut_off');
+
+  equal((await record()).topics[0].behind, null);
+  const page = await open('#support?user=alice');
+  const rows = page.getByRole('region', { name: 'Connections' }).locator('td:nth-child(4)');
+  await rows.first().waitFor();
+  deepEqual(await rows.allInnerTexts(), ['unknown', 'unknown']);
+  const config = join(cluster.folder, 'dev', 'lisbon.yaml');
+  const who = [`LANTERN_TOKEN=${staff}`, LAUNCHER, 'who', '--sub', 'alice', '--config', config];
+  match(await output(cluster.folder, 'env', who), /-4000000000000; unknown how far behind/);
+
+  await cluster.control('heal');
+  await until('she has caught up', async () => viewer.all('event').length && (await isLevel()));
 });
 
 test("a member of a topic's roster is found on that topic", async (t) => {

@@ -26,7 +26,7 @@ import { byId } from './dom.js';
  * @typedef {{regions: RegionView[], bottlenecks: Bottleneck[], problems: Problem[]}} ClusterView
  *
  * @typedef {{process: string, error: string}} Unanswered
- * @typedef {{topic: string, watch: boolean, roster: boolean, asked_at: string, left_at: string | null, from: string, cursor: string, behind: number, lag_ms: number | null}} Followed
+ * @typedef {{topic: string, watch: boolean, roster: boolean, asked_at: string, left_at: string | null, from: string, cursor: string, behind: number | null, lag_ms: number | null}} Followed
  * @typedef {{time: string, type: string, code: string, topic?: string, home?: string, cursor?: string, message?: string}} Notice
  * @typedef {{process: string, region: string, user: string | null, address: string | null, forwarded_for: string | null, transport: string}} Peer
  * @typedef {{opened_at: string, age_ms: number, ended_at: string | null, reason: string | null, message: string | null}} Life

@@ -28,7 +28,7 @@ export function connectionsPanel(title, view, linkTo) {
       h(
         'p',
         { class: 'faint' },
-        'These are the open ones that are furthest behind, and the last to end.',
+        'These are the open ones that may be furthest behind, and the last to end.',
       ),
     all.map((connection) => card(connection, linkTo)),
   );
@@ -105,9 +105,16 @@ function row({ topic, watch, roster, asked_at, left_at, from, cursor, behind, la
           { title: `cursor ${cursor}` },
           first > last ? `nothing${last ? ` after #${last}` : ''}` : sent,
         ),
-    behind > 0 && !roster ? plural(behind, 'event') : '–',
+    roster ? '–' : behindOf(behind),
     duration(lag_ms),
   ];
+}
+
+/** @param {number | null} behind */
+function behindOf(behind) {
+  if (behind !== null) return behind > 0 ? plural(behind, 'event') : '–';
+  const title = 'Its process was cut off or lagging, or a reset may lie among the numbers it lacks';
+  return h('span', { title }, 'unknown');
 }
 
 /** @param {Notice} notice */

@@ -20,6 +20,7 @@ public record SessionReport(
    *
    * @param isRoster it has joined the topic's roster, and the numbers count rosters
    * @param fromSeq its cursor when it was answered, or last reset
+   * @param behind how many of the home's events it has not been sent, or {@link #UNKNOWN_BEHIND}
    * @param lagNanos how old an event that it has not been sent may be, or {@link #UNKNOWN_LAG}
    */
   public record Place(
@@ -30,9 +31,10 @@ public record SessionReport(
       Epoch epoch,
       long fromSeq,
       long seq,
-      long headSeq,
+      long behind,
       long lagNanos) {
     public static final long UNKNOWN_LAG = -1;
+    public static final long UNKNOWN_BEHIND = -1;
 
     static Place of(Subscription it, long nowNanos) {
       var asOfNanos = it.completeAsOfNanos();
@@ -44,8 +46,18 @@ public record SessionReport(
           it.epoch,
           Math.max(0, it.isAnswered() ? it.fromSeq : it.seq),
           Math.max(0, it.seq),
-          it.feed.head(),
+          behind(it, nowNanos),
           asOfNanos.isEmpty() ? UNKNOWN_LAG : Math.max(0, nowNanos - asOfNanos.getAsLong()));
+    }
+
+    /** Numbers count events only if no reset lies between, and the head is the home's own. */
+    private static long behind(Subscription it, long nowNanos) {
+      var home = it.feed.home;
+      boolean isCurrent = home.status(home.asOfNanos(), null, nowNanos).state() == Frame.State.LIVE;
+      boolean wasAccepted = it instanceof EventSubscription && it.isAnswered();
+      return isCurrent && it.feed.hasOnlyEventsAfter(it.epoch, it.seq, wasAccepted)
+          ? Math.max(0, it.feed.head() - it.seq)
+          : UNKNOWN_BEHIND;
     }
 
     /** The topic that the client named. */

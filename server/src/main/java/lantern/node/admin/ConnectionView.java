@@ -48,7 +48,8 @@ public record ConnectionView(
    * It was sent the events after {@code from}, through {@code cursor}. A watch is sent only some.
    *
    * @param roster it joined the topic's roster, so the cursors count rosters and not events
-   * @param behind events that its process had, and had not sent it
+   * @param behind events that it had not been sent. Null if its process was not {@code live}, or
+   *     a reset may lie among those numbers
    * @param leftAt when it ended or was reset, if that was before the connection ended
    */
   public record Followed(
@@ -59,7 +60,7 @@ public record ConnectionView(
       @Nullable String leftAt,
       String from,
       String cursor,
-      long behind,
+      @Nullable Long behind,
       @Nullable Long lagMs) {}
 
   /**
@@ -119,8 +120,14 @@ public record ConnectionView(
         notices);
   }
 
-  long eventsBehind() {
-    return topics.stream().mapToLong(Followed::behind).sum();
+  /** Unknown ranks above any count. */
+  long rankBehind() {
+    long events = 0;
+    for (var topic : topics) {
+      if (topic.behind() == null) return Long.MAX_VALUE;
+      events += topic.behind();
+    }
+    return events;
   }
 
   private static Followed followed(SessionReport.Place it, @Nullable String leftAt, Now now) {
@@ -132,7 +139,7 @@ public record ConnectionView(
         leftAt,
         new Cursor(it.epoch(), it.fromSeq()).renamedFor(it.topic()).toString(),
         new Cursor(it.epoch(), it.seq()).renamedFor(it.topic()).toString(),
-        Math.max(0, it.headSeq() - it.seq()),
+        it.behind() == SessionReport.Place.UNKNOWN_BEHIND ? null : it.behind(),
         it.lagNanos() == SessionReport.Place.UNKNOWN_LAG
             ? null
             : NANOSECONDS.toMillis(it.lagNanos()));

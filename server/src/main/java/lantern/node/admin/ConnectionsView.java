@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to {@code /v1/connections}, from one process or from all.
  *
- * @param connections the open ones that are furthest behind
+ * @param connections the open ones that may be furthest behind
  * @param connectionCount includes those that the limit leaves out
  * @param ended the last to end is first
  * @param forgottenUntil connections that ended by then may no longer be on record
@@ -49,7 +49,7 @@ public record ConnectionsView(
 
   ConnectionsView plus(ConnectionsView more, int limit) {
     var furthestBehind =
-        Comparator.comparingLong(ConnectionView::eventsBehind)
+        Comparator.comparingLong(ConnectionView::rankBehind)
             .thenComparing(ConnectionView::openedAt);
     return new ConnectionsView(
             greatest(connections, more.connections, furthestBehind, limit),

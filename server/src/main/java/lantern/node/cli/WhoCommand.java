@@ -98,14 +98,14 @@ final class WhoCommand implements Callable<Integer> {
   private static String line(ConnectionView.Followed it) {
     String until = it.leftAt() == null ? "" : "; until " + it.leftAt();
     if (it.roster()) return it.askedAt() + " joined the roster of " + it.topic() + until;
-    return "%s %s %s after %s, and was sent up to %s; %s behind, lag %s%s"
+    return "%s %s %s after %s, and was sent up to %s; %s, lag %s%s"
         .formatted(
             it.askedAt(),
             it.watch() ? "watched" : "subscribed to",
             it.topic(),
             it.from(),
             it.cursor(),
-            it.behind(),
+            it.behind() == null ? "unknown how far behind" : it.behind() + " behind",
             it.lagMs() == null ? "unknown" : it.lagMs() + " ms",
             until);
   }

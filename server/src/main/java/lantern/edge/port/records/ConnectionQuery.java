@@ -46,12 +46,12 @@ public record ConnectionQuery(@Nullable String user, @Nullable Topic topic, int 
     return false;
   }
 
-  /** The open ones that are furthest behind, and the ones that ended last. */
+  /** The open ones that may be furthest behind, and the ones that ended last. */
   public Matches select(List<ConnectionRecord> records) {
     var open = records.stream().filter(it -> it.ending() == null).toList();
     var ended = records.stream().filter(it -> it.ending() != null).toList();
     return new Matches(
-        greatest(open, ConnectionRecord::eventsBehind),
+        greatest(open, ConnectionRecord::rankBehind),
         open.size(),
         greatest(ended, ConnectionRecord::atNanos),
         ended.size(),

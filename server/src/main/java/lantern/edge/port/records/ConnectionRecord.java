@@ -31,10 +31,13 @@ public record ConnectionRecord(
     return all.substring(Math.max(0, all.length() - MAX_FORWARDED_LENGTH));
   }
 
-  /** How many events of the topics shown it has yet to be sent. */
-  public long eventsBehind() {
+  /** How many events of the topics shown it has yet to be sent. Unknown ranks above any count. */
+  long rankBehind() {
     long events = 0;
-    for (var place : session.places()) events += Math.max(0, place.headSeq() - place.seq());
+    for (var place : session.places()) {
+      if (place.behind() == SessionReport.Place.UNKNOWN_BEHIND) return Long.MAX_VALUE;
+      events += place.behind();
+    }
     return events;
   }
 
