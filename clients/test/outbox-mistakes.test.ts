@@ -292,12 +292,13 @@ test("verifies PostgreSQL's certificate whenever libpq would", async (t) => {
     ],
     [{ env: { PGSSLCRL: 'revoked.pem' } }, /cannot honour sslcrl/],
   ] as const) {
-    const relay = startRelay(t, options);
+    const relay = startRelay(t, { ...options, pulseUrl: null });
     await until(`it refuses ${JSON.stringify(options)}`, () => cause.test(relay.log));
     await end(relay);
   }
   startRelay(t, {
     url: `${url}?sslmode=require`,
+    pulseUrl: url,
     env: { PGSSLMODE: 'verify-full', PGSSLROOTCERT: right },
   });
   await rig.heartbeat();

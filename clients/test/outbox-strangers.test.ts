@@ -89,7 +89,11 @@ for (const [flaw, refused] of [
 test('a refused board is tried again with no edit and no scan of the whole outbox', async (t) => {
   grant();
   const gate = await Gate.before(t, rig.postgres.url);
-  const { relay } = await openEdited(t, { url: gate.url, tokenFile: 'narrow' });
+  const { relay } = await openEdited(t, {
+    url: gate.url,
+    pulseUrl: rig.postgres.url,
+    tokenFile: 'narrow',
+  });
   gate.hold(FULL_SCAN);
   await until('a scan is held', () => gate.isHolding);
   await rig.edit('lisbon/later/board');
