@@ -37,10 +37,11 @@ type Examples = any;
 /** As `until`, where the time matters. */
 export function soon(what: string, holds: () => unknown, limitMs = 15_000): Promise<void> {
   const deadlineMs = Date.now() + limitMs;
-  return until(what, () => {
+  const holdsInTime = () => {
     if (Date.now() > deadlineMs) throw new Error(`gave up waiting until ${what}`);
     return holds();
-  });
+  };
+  return until(what, holdsInTime, limitMs);
 }
 
 /**
