@@ -168,7 +168,7 @@ test('a crowd that is cut off at once asks at the rate that the manual gives', (
   };
   const count = () => {
     const window = Math.floor(next.atMs / 1_000 / windowS);
-    rates[window] = (rates[window] ?? 0) + 400_000 / pages / windowS;
+    if (window < rates.length) rates[window] = (rates[window] ?? 0) + 400_000 / pages / windowS;
   };
   Object.assign(globalThis, { setTimeout: hold });
   try {
