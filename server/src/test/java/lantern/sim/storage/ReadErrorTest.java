@@ -91,6 +91,21 @@ class ReadErrorTest {
   }
 
   @Test
+  void norThatOfTheOneWhoseErrorEndsLast() {
+    begin(3);
+    world.machines.forEach(machine -> fail(machine, ".idle", device));
+    world.machines.forEach(this::askForHeads);
+    world.runFor(ofSeconds(30));
+    var last = world.machines.stream().filter(it -> !world.leaders(lane).contains(it)).findAny();
+
+    world.machines.stream().filter(it -> !it.equals(last.get())).forEach(ReadErrorTest::mend);
+    world.runFor(ofSeconds(3));
+    mend(last.get());
+
+    Auditor.readEverything(world.settle());
+  }
+
+  @Test
   void butOneVoterWhoseErrorLastsFetchesTheLaneAgain() {
     begin(3);
     spoilIdleHeads(world.leaders(lane).getFirst());
