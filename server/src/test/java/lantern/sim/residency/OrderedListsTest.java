@@ -271,6 +271,7 @@ class OrderedListsTest {
     var running = allBut(List.of(listed.kill()));
     give(running, wide);
     order(wide, running);
+    awaitAbroad(wide);
     running.forEach(Machine::kill);
     start(List.of(listed), wide);
     world.judge.historyIsLost = true;
@@ -352,6 +353,11 @@ class OrderedListsTest {
     world.runFor(ofSeconds(4));
   }
 
+  /** An order takes one review in the home, and up to two more to reach another region. */
+  private void awaitAbroad(Config file) {
+    world.runUntil("it has the order", () -> files.inForce(abroad).config().equals(file));
+  }
+
   private List<Machine> allBut(List<Machine> some) {
     return world.machines.stream().filter(it -> !some.contains(it)).toList();
   }
@@ -363,6 +369,7 @@ class OrderedListsTest {
     listed.kill();
     give(world.machines, narrow);
     order(narrow, world.machines);
+    awaitAbroad(narrow);
     home.forEach(Machine::kill);
     abroad.kill();
   }

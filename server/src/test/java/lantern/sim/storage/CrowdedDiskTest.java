@@ -74,11 +74,20 @@ class CrowdedDiskTest {
   @Test
   void aHomeIsSoonWellAfterAProgramHasWrittenForLong() {
     homeWithEvents(50, 100_000);
+    long eventBytes = world.machines.getFirst().disk.volume.usedBytes();
     crowdFor(ofMinutes(8));
 
     world.runFor(ofMinutes(2));
 
-    for (var machine : world.machines) assertEquals(Room.PLENTY, machine.process.disk.room());
+    // The program keeps whatever it took, and that may be much of what one disk has freed.
+    for (var machine : world.machines) {
+      var volume = machine.disk.volume;
+      assertTrue(volume.usedBytes() < eventBytes / 5, "it has freed its expired events");
+      boolean hasLostRoom = volume.capacityBytes < eventBytes * 3 / 4;
+      var room = machine.process.disk.room();
+      assertTrue(room == Room.PLENTY || (hasLostRoom && room == Room.SHORT), room.name());
+    }
+    world.settle();
   }
 
   /** It writes only every 30 s, so a checkpoint gets its room, and the log is trimmed meanwhile. */
