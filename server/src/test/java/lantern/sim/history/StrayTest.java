@@ -618,12 +618,36 @@ class StrayTest {
     assertTheSoundDiskPrevails(_ -> {});
   }
 
+  /** The stray gives way to a leader at once. Two disks of three are then lost, so the epoch ends. */
+  @Test
+  void ifItLeadsItsEventsGoOnInANewEpoch() {
+    create(Settings.of(3));
+    world.settle();
+    var drilled = drill(Machine::restore, ofSeconds(10));
+    var acknowledged = storeWithTheLastLeading(true);
+
+    stray.restore(drilled).start();
+    rest.getFirst().wipe().start();
+
+    assertEquals(acknowledged.seq() + 1, store(rest.getLast()).seq());
+  }
+
+  private Cursor storeWithTheLastLeading(boolean leads) {
+    var lane = topic.lane(world.topology);
+    while (world.leaders(lane).contains(rest.getLast()) != leads) {
+      world.leaders(lane).getFirst().kill();
+      world.runFor(ofSeconds(5)).settle();
+    }
+    var acknowledged = store(rest.getFirst());
+    world.runFor(ofSeconds(1));
+    return acknowledged;
+  }
+
   private void assertTheSoundDiskPrevails(Consumer<Machine> toTheSoundOne) {
     create(Settings.of(3));
     world.settle();
     var drilled = drill(Machine::restore, ofSeconds(10));
-    var acknowledged = store(rest.getFirst());
-    world.runFor(ofSeconds(1));
+    var acknowledged = storeWithTheLastLeading(false);
 
     stray.restore(drilled);
     rest.getFirst().wipe();
