@@ -618,7 +618,9 @@ class StrayTest {
     assertTheSoundDiskPrevails(_ -> {});
   }
 
-  /** The stray gives way to a leader at once. Two disks of three are then lost, so the epoch ends. */
+  /**
+   * The stray gives way to a leader at once. Two disks of three are then lost, so the epoch ends.
+   */
   @Test
   void ifItLeadsItsEventsGoOnInANewEpoch() {
     create(Settings.of(3));

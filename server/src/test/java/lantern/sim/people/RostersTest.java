@@ -1,8 +1,10 @@
 package lantern.sim.people;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,6 +17,7 @@ import lantern.edge.delivery.ErrorCode;
 import lantern.edge.presence.Attendee;
 import lantern.sim.Gathering;
 import lantern.sim.Guest;
+import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
@@ -83,10 +86,6 @@ class RostersTest {
 
   @Test
   void aTabThatReturnsAfterItsRosterHasExpiredIsSentIt() {
-    requireRosterOnLateReturn();
-  }
-
-  private void requireRosterOnLateReturn() {
     var guest = oneOnEachHost().getFirst();
     world.runFor(ofSeconds(30));
     int rosters = guest.rosters;
@@ -95,12 +94,38 @@ class RostersTest {
     assertTrue(guest.rosters > rosters);
   }
 
+  /** Rosters are renewed every 5 s, and last for 2. */
   @Test
-  void anElectionTakesNobodyOffARoster() {
-    requireWholeRostersThroughElections();
+  void itDoesNotWaitForTheNextRenewal() {
+    var guest = oneOnEachHost().getFirst();
+    var fresh = world.addGateway(room.home());
+    world.settle().runFor(ofSeconds(30));
+    long stored = eventsStored();
+    world.runUntil("it is renewed", () -> eventsStored() > stored);
+    world.runFor(ofMillis(3800));
+    int rosters = guest.rosters;
+    guest.moveTo(fresh);
+    world.runFor(ofMillis(900));
+    assertTrue(guest.rosters > rosters);
   }
 
-  private void requireWholeRostersThroughElections() {
+  @Test
+  void aLeaderWhoseHomeWasDownTooLongForAHandoverWritesNoHalfRoster() {
+    var guests =
+        world.hosts().stream()
+            .filter(it -> !it.region.equals(room.home()))
+            .map(it -> gathering.join(room, List.of(it)))
+            .toList();
+    gathering.requireRightWithin(AFTER_A_CHANGE);
+    world.in(0).forEach(Machine::kill);
+    world.runFor(ofSeconds(60)).in(0).forEach(Machine::start);
+    assertFalse(
+        world.time.run(ofSeconds(30).toNanos(), () -> guests.getFirst().count != guests.size()));
+    gathering.requireRightWithin(Duration.ZERO);
+  }
+
+  @Test
+  void anElectionTakesNobodyOffARoster() {
     var leader = world.leaders(Attendee.rosterOf(room).lane(world.topology)).getFirst();
     var others = world.hosts().stream().filter(it -> !it.equals(leader));
     var guests = others.map(it -> gathering.join(room, List.of(it))).toList();
