@@ -4,6 +4,7 @@ import java.time.Duration;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
+import lantern.base.topic.Topics;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
 import lantern.edge.delivery.Session;
@@ -23,6 +24,9 @@ public final class Visitor implements Outlet {
   /** What that answer said. */
   public Epoch quietSince;
 
+  /** What {@link #alsoAskTheStore} found. */
+  public boolean hasExpiredInStore;
+
   private final Program process;
   private final Session session;
   private boolean isStalled;
@@ -35,6 +39,17 @@ public final class Visitor implements Outlet {
   public Visitor ask(Topic topic, Start start) {
     process.input(() -> session.subscribe(topic, start));
     return this;
+  }
+
+  /** Reads from a replica's own lanes, where no other cursor's page can stand in. */
+  public void alsoAskTheStore(Topic topic, Cursor cursor) {
+    var read = new Topics.Read(topic, cursor, 1, 1 << 16, false);
+    var store = ((Instance) process).indexes.topics();
+    process.input(
+        () ->
+            store.read(
+                read.arrivedAt(process.nowNanos()),
+                page -> hasExpiredInStore = page instanceof Topics.Page.Expired));
   }
 
   /** Its socket fills, so that its session has no turn until {@link #resume}. */

@@ -96,6 +96,9 @@ class SameAnswersTest {
     var answer = probe.onConsumer.answer;
     assertNotEquals(null, answer, story);
     if (answer.head() == null || before.head() == null || after.head() == null) return;
+    // A replica that shares pages may serve a cursor for a second after it has expired.
+    if (after.kind().equals("SUBSCRIBED") && probe.after.hasExpiredInStore)
+      after = new Visitor.Answer("EXPIRED", after.head());
     var cursor = probe.cursor;
     var head = answer.head();
     long resetSeq = world.judge.truth(probe.topic, head.epoch()).lastReset(probe.topic, head.seq());
@@ -231,7 +234,9 @@ class SameAnswersTest {
             if (consumer.running().isPaused()) return;
             var onConsumer = new Visitor(consumer).ask(one.topic, start);
             var after = new Visitor(replica);
-            world.time.after(AFTER.toNanos(), () -> after.ask(one.topic, start));
+            world.time.after(
+                AFTER.toNanos(),
+                () -> after.ask(one.topic, start).alsoAskTheStore(one.topic, one.cursor));
             probes.add(new Probe(one.topic, one.cursor, before, onConsumer, after));
           });
     }
