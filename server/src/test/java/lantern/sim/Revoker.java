@@ -98,7 +98,7 @@ public final class Revoker {
   private void run(Levels.Release release) {
     for (var machine : world.machines) {
       machine.release = release;
-      if (machine.isUp()) machine.kill().start();
+      if (machine.isUp()) Nemesis.startAsAdvised(machine.kill());
     }
   }
 
