@@ -51,13 +51,13 @@ public enum Noise {
   }
 
   /** Throws if any judge finds a promise broken. */
-  public NoiseReport play(int seconds, long seed) {
-    return NoisyRun.play(this, seconds, seed);
+  public NoiseReport play(int seconds, int scale, long seed) {
+    return NoisyRun.play(this, seconds, scale, seed);
   }
 
   /** Plays the scene, prints its report, and requires calm after the noise. */
   public Map<String, Long> figures(long seed) {
-    var report = play(SECONDS, seed);
+    var report = play(SECONDS, Integer.getInteger("scale", shape.scale()), seed);
     System.out.println("seed " + seed + ", " + this + "\n" + report);
     report.requireCalmAround();
     return Map.of("ms of p99 in the worst 5 s", report.worstP99Millis());

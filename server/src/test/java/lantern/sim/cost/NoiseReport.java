@@ -13,7 +13,7 @@ import lantern.sim.cost.Scoreboard.Count;
  *
  * @param wellP99Millis for the viewers of hosts that had not been starved for 5 s
  * @param missedP99Millis with the events that viewers missed while they had no connection
- * @param afterP99Millis in the 5 s after those 10, with missed events
+ * @param afterP99Millis in the 5 s after those 10
  * @param calmCores by thread, as the mean of the hosts. The next two are for the noise
  */
 public record NoiseReport(
@@ -22,6 +22,7 @@ public record NoiseReport(
     long wellP99Millis,
     long missedP99Millis,
     long afterP99Millis,
+    long afterWithMissedP99Millis,
     long ackP99Millis,
     Map<Count, Long> counts,
     int leadMoves,
@@ -52,13 +53,14 @@ public record NoiseReport(
 
   public void requireCalmAround() {
     assertTrue(calmP99Millis < CALM_MILLIS, "it is not calm before the noise");
-    assertTrue(afterP99Millis < CALM_MILLIS, "it is not calm 10 s after the noise");
+    assertTrue(afterWithMissedP99Millis < CALM_MILLIS, "it is not calm 10 s after the noise");
   }
 
   @Override
   public String toString() {
     return """
-      p99 in ms: calm %d; worst 5 s %d, on well hosts %d, with missed events %d; 10 s later %d; acks %d
+      p99 in ms: calm %d; worst 5 s %d, on well hosts %d, with missed events %d; acks %d
+      10 s later %d, with missed events %d
       %s
       %d lead moves; called sick: %d of %d starved hosts, and %d well ones
       cores when calm  %s
@@ -70,8 +72,9 @@ public record NoiseReport(
             worstP99Millis,
             wellP99Millis,
             missedP99Millis,
-            afterP99Millis,
             ackP99Millis,
+            afterP99Millis,
+            afterWithMissedP99Millis,
             counts.entrySet().stream()
                 .map(it -> "%,d %s".formatted(it.getValue(), nameOf(it.getKey())))
                 .collect(joining(", ")),

@@ -47,8 +47,8 @@ final class NoisyRun {
     this.scores = region.scores;
   }
 
-  static NoiseReport play(Noise noise, int noiseSeconds, long seed) {
-    var run = new NoisyRun(new PaidRegion(noise.shape, seed));
+  static NoiseReport play(Noise noise, int noiseSeconds, int scale, long seed) {
+    var run = new NoisyRun(new PaidRegion(noise.shape, scale, seed));
     return Seeds.play(seed, noise, run.world, () -> run.play(noise, noiseSeconds));
   }
 
@@ -75,6 +75,7 @@ final class NoisyRun {
             scores.worstP99Millis(it -> it.live, from, until),
             scores.worstP99Millis(it -> it.onWellHosts, from, until),
             scores.worstP99Millis(it -> it.withMissed, from, until),
+            scores.p99Millis(it -> it.live, until, scores.second()),
             scores.p99Millis(it -> it.withMissed, until, scores.second()),
             scores.worstP99Millis(it -> it.acks, from, until),
             counts,

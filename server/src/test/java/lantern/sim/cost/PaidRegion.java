@@ -47,9 +47,9 @@ final class PaidRegion {
   private final List<Backends> backends = new ArrayList<>();
   private final List<Onlooker> audience = new ArrayList<>();
 
-  PaidRegion(RegionShape shape, long seed) {
+  PaidRegion(RegionShape shape, int scale, long seed) {
     this.shape = shape;
-    this.scale = shape.scale();
+    this.scale = scale;
     world =
         new World(Settings.of(shape.replicas(), 1, 1).withLanes(LANES).with(shape.layout()), seed);
     world.heapBytes = shape.heapBytes();
@@ -136,7 +136,7 @@ final class PaidRegion {
   }
 
   private void keepRuntimeBusy(Processor processor, PaidThread thread) {
-    thread.post(() -> processor.charge(Price.RUNTIME_FOR_10_MS, 1));
+    thread.post(() -> processor.charge(Price.RUNTIME_FOR_10_MS, shape.runtimeShare()));
     world.time.after(
         world.random.nextLong(MILLISECONDS.toNanos(20)), () -> keepRuntimeBusy(processor, thread));
   }

@@ -105,11 +105,16 @@ public final class Processor {
       running.owedNanos += (long) (times * slowness * price.nanos(scale));
   }
 
-  /** Sends once the job is paid for. All that it sends on one socket shares a write. */
+  /** Sends once the job is paid for. */
   public void send(Object socket, int bytes, Runnable leave) {
+    chargeWrite(socket, bytes);
+    afterPaying(leave);
+  }
+
+  /** All that a job sends on one socket shares a write. */
+  public void chargeWrite(Object socket, int bytes) {
     if (running != null && running.written.add(socket)) charge(Price.PEER_WRITE, 1);
     charge(Price.PEER_KILOBYTE, bytes / 1000.0);
-    afterPaying(leave);
   }
 
   public void chargeRead(int frames, long bytes) {

@@ -7,8 +7,10 @@ import lantern.base.cluster.Layout;
  * A region under load, in real numbers. Two more homes feed it, and each of the three takes a third
  * of the events.
  *
- * @param scale how many real viewers or events each simulated one stands for
+ * @param scale how many real viewers or events each simulated one stands for, unless a play says.
+ *     More is cheaper, and makes the collapse milder
  * @param slownesses how many times the usual prices its hosts pay, for each four
+ * @param runtimeShare how much of {@link Price#RUNTIME_FOR_10_MS} they pay
  * @param boardShare of the viewers, who have one more busy topic in common
  * @param oneWayMillis to each home
  */
@@ -18,6 +20,7 @@ record RegionShape(
     long heapBytes,
     Layout layout,
     List<Double> slownesses,
+    double runtimeShare,
     int viewers,
     int eventsPerSecond,
     int topics,
@@ -35,16 +38,17 @@ record RegionShape(
           6L << 30,
           Layout.DEFAULT,
           List.of(0.95, 1.05, 1.1, 1.3),
+          1,
           16 * 11_000,
           60_000,
           300_000,
           0.15,
           List.of(0, 60, 200),
-          Integer.getInteger("scale", 20));
+          5);
 
   /**
-   * Eight processes on one machine, laid out as a large region. They lack the optimising compiler,
-   * and so use 0.8 to 0.95 of their one core.
+   * Eight processes on one machine, laid out as a large region. Their optimising compiler is off,
+   * so the rest is slower, and each uses 0.8 to 0.95 of its one core.
    */
   static final RegionShape EIGHT =
       new RegionShape(
@@ -52,11 +56,12 @@ record RegionShape(
           1,
           1600L << 20,
           new Layout(6, 32, 2, 6, 3),
-          List.of(1.3, 1.3, 1.3, 1.3),
+          List.of(1.75, 1.75, 1.75, 1.75),
+          0.25,
           16_000,
           24_000,
           50_000,
           0,
           List.of(0, 1, 2),
-          Integer.getInteger("scale", 8));
+          2);
 }
