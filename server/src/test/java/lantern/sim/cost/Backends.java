@@ -62,7 +62,8 @@ final class Backends {
             .map(lane -> Catalogue.unreadTopicOf(lane, world.topology))
             .toList();
     int overheadBytes = unkeyed(topics.getFirst(), new byte[0]).sizeBytes();
-    byte[] zeros = new byte[Math.max(0, (region.scale - 1) * (EVENT_BYTES + overheadBytes) - overheadBytes)];
+    byte[] zeros =
+        new byte[Math.max(0, (region.scale - 1) * (EVENT_BYTES + overheadBytes) - overheadBytes)];
     Way way =
         (drafts, answer) -> {
           var request = new ArrayList<>(drafts);
