@@ -31,6 +31,12 @@ installed() {
 # The report shows the notes that begin with WRONG.
 note() { echo "$*" | tee -a "$results/notes.txt"; }
 
+# outside_faults WORKLOAD: prints SECONDS WHAT for each fault that no host causes.
+outside_faults() {
+  local file=${1%.yaml}.faults
+  [[ ! -f $file ]] || awk '{ sub(/#.*|\r/, "") } $2 == "outside" { sub(/outside[ \t]*/, ""); print }' "$file"
+}
+
 start=0 heard=false misses=0
 
 # Asks the conductor for the start, and fails once the run is over. A request that times out proves

@@ -6,7 +6,8 @@ conducting='' joining=''
 
 # conduct [OPTIONS...]
 conduct() {
-  local aim processes
+  local aim processes notice=2
+  [[ -z $(outside_faults "$workload") ]] || notice=30
   processes=$(awk '$2 == "load" || $2 == "publisher" { sum += $5 } END { print sum }' "$kit/parts")
   # A region has viewers if it has load hosts. They are on its gateways, if it has any.
   mapfile -t aim < <(awk '
@@ -21,8 +22,8 @@ conduct() {
       print "--view-on=none" pattern
     }' "$kit/parts")
   JAVA_OPTS='' "${generator[@]}" "$workload" --others "$processes" --listen "$bind:$join_port" \
-    --announce "$bind:$announce_port" --out "$results/result.json" "${aim[@]}" "$@" \
-    >"$results/bench.log" 2>&1 </dev/null &
+    --announce "$bind:$announce_port" --notice "${NOTICE:-$notice}" \
+    --out "$results/result.json" "${aim[@]}" "$@" >"$results/bench.log" 2>&1 </dev/null &
   conducting=$!
 }
 
@@ -33,7 +34,7 @@ make_load() {
     await is_ready "$server" || { note "WRONG: $name never saw $server ready" && return; }
   done < <(awk -v region="$region" '$3 == region && $2 ~ /replica|gateway/ { print $1 }' "$kit/parts")
   JAVA_OPTS='' "${generator[@]}" --region "$region" --processes "$number" --join "$conductor:$join_port" \
-    >"$results/generator.log" 2>&1 </dev/null &
+    --name "$name" --private-network >"$results/generator.log" 2>&1 </dev/null &
   joining=$!
   wait "$joining" || note "WRONG: the generator of $name failed; see its generator.log"
   joining=''

@@ -5,6 +5,7 @@
 #   start      start it again                well    end those loops
 #   restart    SIGTERM, and start it again   wipe    empty its data folder
 # start=BUILD and restart=BUILD change its build.
+# A line SECONDS outside WHAT is left to whoever owns the network; see offsets.
 
 pid='' loops=() form=1
 
@@ -80,9 +81,10 @@ my_faults() {
   [[ -f $1 ]] || return 0
   while read -ra words; do
     ((${#words[@]} > 0)) || continue
-    [[ ${words[*]} =~ ^[0-9]+\ (kill|wipe|slow|well|(re)?start(=([^ ]+))?)\ . ]] ||
+    [[ ${words[*]} =~ ^[0-9]+\ (kill|wipe|slow|well|outside|(re)?start(=([^ ]+))?)\ . ]] ||
       fail "$1: '${words[*]}' is not SECONDS ACTION ID..."
     [[ -d $kit/builds/${BASH_REMATCH[4]} ]] || fail "$1: the kit has no build ${BASH_REMATCH[4]}"
+    [[ ${words[1]} != outside ]] || continue
     for id in "${words[@]:2}"; do
       # shellcheck disable=SC2053
       [[ $name != $id ]] || echo "${words[*]:0:2}"

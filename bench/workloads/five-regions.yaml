@@ -1,5 +1,5 @@
 # Five regions of 40 at the full load, through a flapping link, a storm, a burst and a cut.
-# It causes no link fault itself: the comments say which to apply, and at which second.
+# It causes no link fault itself: five-regions.faults lists them, for bench/machines/offsets.
 topics: 750000
 viewers: {count: 2000000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 2000, switches_per_s: 10000}
 publish: {rate: 150000, skew: 0.6, array: 500, linger_ms: 2, connections: 400}

@@ -1,5 +1,5 @@
 # Lisbon has a third of the viewers and homes, through a flap, a storm and a burst. Play it on the
-# layout five-regions. It causes no link fault itself: the comments say which to apply.
+# layout five-regions. It causes no link fault itself: uneven.faults lists them.
 region_weights: [2, 1, 1, 1, 1]
 topics: 750000
 viewers: {count: 2000000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 2000, switches_per_s: 10000}

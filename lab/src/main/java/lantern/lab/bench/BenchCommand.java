@@ -52,7 +52,14 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
       List.of(
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+UseZGC",
+          // Most of a delivery's cost is waiting for memory. G1 can use huge pages and short
+          // pointers, which ZGC cannot. Only Linux knows of huge pages.
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=5",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+AlwaysPreTouch",
           "-XX:ActiveProcessorCount=4",
           "-XX:+PerfDisableSharedMem",
           "-XX:+ExitOnOutOfMemoryError",
@@ -93,6 +100,9 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
   @Option(names = "--region", description = "This machine acts for these regions. Default: all.")
   private List<String> regions = new ArrayList<>();
 
+  @Option(names = "--name", description = "This machine's, in the report. Default: its address.")
+  private @Nullable String name;
+
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
@@ -112,6 +122,12 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
 
   @Option(names = "--start-at", paramLabel = "SECONDS", description = "Not before this Unix time.")
   private long startAt;
+
+  @Option(
+      names = "--notice",
+      paramLabel = "SECONDS",
+      description = "Fix and tell the start at least this long before it. Default: 2.")
+  private int noticeS = Conductor.LEAST_NOTICE_S;
 
   @Option(
       names = "--announce",
@@ -134,7 +150,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var credentials = target.credentials();
     if (workerFor != null) {
-      LoadProcess.work(workerFor, regions, credentials);
+      LoadProcess.work(workerFor, name, regions, credentials);
       return 0;
     }
     if (join == null) return lead();
@@ -167,7 +183,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
       fork(local, new InetSocketAddress(bind.getAddress(), leader.port()));
       leader.gather();
       LightGateways light = lightGateways > 0 ? startLightGateways(yaml, plan) : null;
-      RunResult result = leader.run(startAt);
+      RunResult result = leader.run(startAt, noticeS);
       if (out != null) new JsonMapper().writeValue(out.toFile(), result);
       new Summary(terminal).print(result);
       long violations = result.violations() + (light == null ? 0 : light.report(terminal));
@@ -186,7 +202,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     var clock = new SharedClock();
     var catalog = new RunPlan(plan.run(), plan.dialect(), workload, plan.sites()).catalog();
     var light = new LightGateways(lightGateways, target.config(), workload, catalog, clock);
-    startAt = Math.max(startAt, clock.getAsLong() / 1_000_000 + 3);
+    startAt = Math.max(startAt, clock.getAsLong() / 1_000_000 + noticeS + 1);
     light.start(startAt * 1_000_000);
     return light;
   }

@@ -39,7 +39,8 @@ public final class CheckedLoad implements AutoCloseable {
     leader = new Conductor(plan, new InetSocketAddress(loopback, 0), 1, nobody, progress);
     threads.submit(
         () -> {
-          LoadProcess.work(new InetSocketAddress(loopback, leader.port()), List.of(), credentials);
+          LoadProcess.work(
+              new InetSocketAddress(loopback, leader.port()), null, List.of(), credentials);
           return true;
         });
     try {
@@ -49,7 +50,7 @@ public final class CheckedLoad implements AutoCloseable {
       threads.shutdown();
       throw e;
     }
-    result = threads.submit(() -> leader.run(0));
+    result = threads.submit(() -> leader.run(0, Conductor.LEAST_NOTICE_S));
   }
 
   /** Returns once all viewers have subscribed; publishing starts within 2 s. Ignores phases. */

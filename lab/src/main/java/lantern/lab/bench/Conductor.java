@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Conducts one run: shares out the clients, keeps the time, and judges what comes back. */
 final class Conductor implements AutoCloseable {
+  /** Every process must have heard of the start before it comes. */
+  static final int LEAST_NOTICE_S = 2;
+
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   /** Other machines join once their replicas are ready, which a first start delays. */
@@ -114,9 +117,9 @@ final class Conductor implements AutoCloseable {
     }
   }
 
-  /** Runs the phases, from the given second if that is still to come, and judges the outcome. */
-  RunResult run(long notBeforeEpochSecond) throws IOException, InterruptedException {
-    startSecond = Math.max(notBeforeEpochSecond, second() + 2);
+  /** Runs the phases, from the given second if that leaves the notice, and judges the outcome. */
+  RunResult run(long notBeforeEpochSecond, int noticeS) throws IOException, InterruptedException {
+    startSecond = Math.max(notBeforeEpochSecond, second() + Math.max(LEAST_NOTICE_S, noticeS));
     workers.tell(new Note.Start(startSecond * MICROS_A_SECOND));
     out.println("Starting at " + startSecond + " s after 1970");
     out.flush();

@@ -7,6 +7,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,8 @@ import lantern.lab.bench.load.ClientCredentials;
 import lantern.lab.bench.load.Crew;
 import lantern.lab.bench.load.ReadinessBalancer;
 import lantern.lab.bench.report.Measurements;
+import lantern.lab.bench.workload.Workload.Phase;
+import org.jspecify.annotations.Nullable;
 
 /** One generator process: it runs its share of the clients, and reports to the leader. */
 final class LoadProcess {
@@ -25,6 +28,8 @@ final class LoadProcess {
   private final ClientCredentials credentials;
   private final SharedClock clock = new SharedClock();
   private final ReadinessBalancer balancer = new ReadinessBalancer();
+  private final OwnTallies own = new OwnTallies();
+  private List<Phase> phases = List.of();
   private List<Crew> crews = List.of();
 
   private LoadProcess(NoteChannel channel, String machine, ClientCredentials credentials) {
@@ -33,13 +38,17 @@ final class LoadProcess {
     this.credentials = credentials;
   }
 
-  /** Returns when the run is over. */
-  static void work(InetSocketAddress leader, List<String> regions, ClientCredentials credentials)
+  /** Returns when the run is over. With no name, the host goes by its address. */
+  static void work(
+      InetSocketAddress leader,
+      @Nullable String name,
+      List<String> regions,
+      ClientCredentials credentials)
       throws IOException, InterruptedException {
     Socket socket = dial(leader);
     try (var channel = new NoteChannel(socket)) {
-      new LoadProcess(channel, socket.getLocalAddress().getHostAddress(), credentials)
-          .serve(regions);
+      String machine = Objects.requireNonNullElse(name, socket.getLocalAddress().getHostAddress());
+      new LoadProcess(channel, machine, credentials).serve(regions);
     }
   }
 
@@ -73,6 +82,7 @@ final class LoadProcess {
       crew.belated().forEach((second, part) -> belated.merge(second, part, Measurements::add));
     }
     belated.forEach(this::handIn);
+    channel.send(() -> new Note.Own(machine, own.pack()));
     channel.send(new Note.Bye());
     // A pong that met a closed socket would reset it, and discard the tallies still to be sent.
     channel.awaitClose();
@@ -80,7 +90,17 @@ final class LoadProcess {
 
   /** Packing takes a while, so it is kept off the crews' threads. */
   private void handIn(long second, Measurements measurements) {
-    channel.send(() -> new Note.Second(second, measurements.pack()));
+    channel.send(
+        () -> {
+          var note = new Note.Second(second, measurements.pack());
+          own.add(second, measurements);
+          return note;
+        });
+  }
+
+  private void secondEnded(long second, Measurements measurements) {
+    own.chargeTo(second);
+    handIn(second, measurements);
   }
 
   private void ping() {
@@ -91,8 +111,12 @@ final class LoadProcess {
     switch (note) {
       case Note.Pong pong -> clock.adjust(pong, clock.localMicros());
       case Note.Assign assign -> hire(assign);
-      case Note.Start start -> crews.forEach(crew -> crew.startAt(start.atMicros()));
+      case Note.Start start -> {
+        own.start(TimeUnit.MICROSECONDS.toSeconds(start.atMicros()), phases);
+        crews.forEach(crew -> crew.startAt(start.atMicros()));
+      }
       case Note.Stop _ -> {
+        own.stop(TimeUnit.MICROSECONDS.toSeconds(clock.getAsLong()));
         crews.forEach(Crew::stop);
         channel.send(new Note.Acknowledged(crews.getFirst().marks()));
       }
@@ -106,6 +130,7 @@ final class LoadProcess {
   }
 
   private void hire(Note.Assign assign) {
+    phases = assign.plan().workload().schedule();
     crews =
         Crew.hire(
             new Crew.Setting(
@@ -115,7 +140,7 @@ final class LoadProcess {
                 balancer,
                 machine,
                 clock,
-                this::handIn,
+                this::secondEnded,
                 this::giveUp));
     // One after another: threads that first use Netty's HTTP classes together can deadlock.
     CompletableFuture<Boolean> connected = CompletableFuture.completedFuture(true);

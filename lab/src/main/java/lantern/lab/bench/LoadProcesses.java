@@ -94,6 +94,8 @@ final class LoadProcesses implements AutoCloseable {
         switch (note) {
           case Note.Ping ping -> channel.send(new Note.Pong(ping.sentMicros(), clock.getAsLong()));
           case Note.Second second -> timeline.add(second.second(), second.tally());
+          case Note.Own(var host, var phases) ->
+              phases.forEach((second, tally) -> timeline.addOwn(host, second, tally));
           default -> answers.add(new From<>(channel, note));
         }
       }

@@ -27,6 +27,7 @@ import lantern.lab.bench.report.RunResult.ClockOffset;
   @Type(Note.Held.class),
   @Type(Note.Explain.class),
   @Type(Note.Explained.class),
+  @Type(Note.Own.class),
   @Type(Note.Bye.class),
   @Type(Note.Failed.class)
 })
@@ -60,6 +61,9 @@ sealed interface Note {
   record Explain(Map<Integer, Integer> heads) implements Note {}
 
   record Explained(List<String> viewers) implements Note {}
+
+  /** The worker's own tallies once more, by the first second of each phase. */
+  record Own(String host, Map<Long, Measurements.Packed> phases) implements Note {}
 
   /** Answered in kind, after the last tallies. The leader then closes the connection. */
   record Bye() implements Note {}

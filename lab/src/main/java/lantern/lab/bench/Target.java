@@ -62,6 +62,13 @@ final class Target {
       description = "Certificates to trust. Default: the config's client_tls certificate.")
   private @Nullable Path trust;
 
+  // Off, since it would show tokens to an eavesdropper. Turn it on where there can be none. It
+  // halves a return's cost, and takes a quarter off a viewer's: see journal/a-cheaper-generator.md.
+  @Option(
+      names = "--private-network",
+      description = "Viewers use a cheap TLS that keeps no secrets, as they do on 127.x.x.x.")
+  private boolean privateNetwork;
+
   @Option(
       names = "--peer",
       paramLabel = "nats|jetstream|nchan VIEW PUBLISH",
@@ -102,7 +109,8 @@ final class Target {
     Config config = config();
     return new ClientCredentials(
         config.auth().map(this::tokens).orElse(null),
-        config.clientTls().isEmpty() ? null : tls(config.clientTls().get()));
+        config.clientTls().isEmpty() ? null : tls(config.clientTls().get()),
+        privateNetwork);
   }
 
   private Supplier<String> tokens(Config.Auth auth) {

@@ -49,7 +49,7 @@ class LastWordTest {
       var process =
           threads.submit(
               () -> {
-                LoadProcess.work(address, List.of(), ClientCredentials.NONE);
+                LoadProcess.work(address, null, List.of(), ClientCredentials.NONE);
                 return true;
               });
       Socket socket = listener.accept();

@@ -1,30 +1,23 @@
 package lantern.lab.bench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
-import java.io.OutputStream;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import lantern.lab.bench.LyingServer.Lie;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
 import lantern.lab.bench.load.ClientCredentials;
 import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.load.RunPlan.Site;
+import lantern.lab.bench.wire.TestCertificate;
 import org.junit.jupiter.api.Test;
 
 /** The whole generator, over real sockets, against a one-topic server that wrongs one event. */
@@ -32,115 +25,58 @@ class LyingServerTest {
   private static final String WORKLOAD =
       """
       topics: 1
-      viewers: {count: 1, topics_each: 1, sse_share: 1}
+      viewers: {count: 1, topics_each: 1, sse_share: %d, heartbeat_s: 25, round_trip_s: 0}
       publish: {rate: 50, connections: 1}
       settle_s: 2
       """;
-  private static final int WRONGED_SEQ = 3;
 
-  private enum Lie {
-    NONE(),
-    SKIPS(Kind.GAP),
-    REPEATS(Kind.REPEAT),
-    CHANGES_A_BYTE(Kind.CORRUPT, Kind.GAP),
-    SHOWS_AN_EARLIER_EVENT(Kind.FORK),
-    FALLS_SILENT(Kind.LOST),
-    REFUSES_YET_STORES(Kind.FORK);
+  /** Viewers use the open TLS on 127.0.0.1, and the secure one on a host that has a name. */
+  private record Way(String host, boolean tls, boolean stream) {}
 
-    @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
-    final Set<Kind> caughtAs;
-
-    Lie(Kind... caughtAs) {
-      this.caughtAs = Set.of(caughtAs);
-    }
+  @Test
+  void catchesEachLieOnAnEventStream() throws Exception {
+    assertCatchesEachLie(new Way("127.0.0.1", false, true));
   }
 
   @Test
-  void catchesEachLieAndAccusesNoHonestServer() throws Exception {
+  void catchesEachLieOnAWebSocketWithOpenTls() throws Exception {
+    assertCatchesEachLie(new Way("127.0.0.1", true, false));
+  }
+
+  @Test
+  void catchesEachLieOnAWebSocketWithSecureTls() throws Exception {
+    assertCatchesEachLie(new Way("localhost", true, false));
+  }
+
+  private static void assertCatchesEachLie(Way way) throws Exception {
     try (var threads = Executors.newCachedThreadPool()) {
       // The honest run goes first and alone, and so loads the classes.
-      assertEquals(Set.of(), run(Lie.NONE));
+      assertEquals(Set.of(), run(Lie.NONE, way));
       List<Lie> lies = Stream.of(Lie.values()).skip(1).toList();
       var found =
-          threads.invokeAll(lies.stream().<Callable<Set<Kind>>>map(lie -> () -> run(lie)).toList());
+          threads.invokeAll(
+              lies.stream().<Callable<Set<Kind>>>map(lie -> () -> run(lie, way)).toList());
       for (int i = 0; i < lies.size(); i++) {
         assertEquals(lies.get(i).caughtAs, found.get(i).get(), lies.get(i).name());
       }
     }
   }
 
-  private static Set<Kind> run(Lie lie) throws Exception {
-    var liar = new Liar(lie);
-    var http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    http.createContext("/v1/events", liar::subscribe);
-    http.createContext("/v1/publish", liar::publish);
-    http.start();
-    var addresses = List.of(Backend.unchecked("lisbon", "127.0.0.1", http.getAddress().getPort()));
-    var sites = List.of(new Site("lisbon", addresses, addresses));
+  private static Set<Kind> run(Lie lie, Way way) throws Exception {
+    var trusting = SslContextBuilder.forClient().trustManager(TestCertificate.CERTIFICATE).build();
+    var credentials = new ClientCredentials(null, way.tls() ? trusting : null, false);
     var told = new StringWriter();
-    try (var load =
-        CheckedLoad.start(sites, ClientCredentials.NONE, WORKLOAD, new PrintWriter(told))) {
-      liar.enough.await();
-      var result = load.stop();
-      String connected = "(?s).*behind: viewer 0: CONNECTED to .* at 2 of \\d+, answered.*";
-      assertEquals(lie == Lie.FALLS_SILENT, told.toString().matches(connected), told.toString());
-      return result.examples().stream().map(Violation::kind).collect(Collectors.toSet());
-    } finally {
-      http.stop(0);
-    }
-  }
-
-  private static final class Liar {
-    final CountDownLatch enough = new CountDownLatch(2 * WRONGED_SEQ);
-    private final Lie lie;
-    private final List<String> events = new ArrayList<>();
-    private OutputStream viewer = OutputStream.nullOutputStream();
-    private String topic = "";
-
-    Liar(Lie lie) {
-      this.lie = lie;
-    }
-
-    void subscribe(HttpExchange exchange) throws IOException {
-      topic = exchange.getRequestURI().getQuery().substring("topic=".length());
-      exchange.sendResponseHeaders(200, 0);
-      viewer = exchange.getResponseBody();
-      send("subscribed", 0, "\"epoch\":\"e\"");
-    }
-
-    void publish(HttpExchange exchange) throws IOException {
-      String data = new JsonMapper().readTree(exchange.getRequestBody()).get("data").toString();
-      events.add(data);
-      int seq = events.size();
-      boolean wronged = seq == WRONGED_SEQ;
-      for (String shown : wronged ? wrong(data) : List.of(data)) {
-        if (lie != Lie.FALLS_SILENT || seq < WRONGED_SEQ) send("event", seq, "\"data\":" + shown);
+    try (var liar = new LyingServer(lie, way.tls() ? TestCertificate.server().build() : null)) {
+      var addresses = List.of(Backend.unchecked("lisbon", way.host(), liar.port()));
+      var sites = List.of(new Site("lisbon", addresses, addresses));
+      String workload = WORKLOAD.formatted(way.stream() ? 1 : 0);
+      try (var load = CheckedLoad.start(sites, credentials, workload, new PrintWriter(told))) {
+        liar.enough.await();
+        var result = load.stop();
+        String connected = "(?s).*behind: viewer 0: CONNECTED to .* at 2 of \\d+, answered.*";
+        assertEquals(lie == Lie.FALLS_SILENT, told.toString().matches(connected), told.toString());
+        return result.examples().stream().map(Violation::kind).collect(Collectors.toSet());
       }
-      boolean refused = wronged && lie == Lie.REFUSES_YET_STORES;
-      byte[] answer =
-          (refused ? "{\"error\":\"overloaded\"}" : "{\"seq\":" + seq + "}").getBytes(UTF_8);
-      exchange.sendResponseHeaders(refused ? 429 : 200, answer.length);
-      try (var body = exchange.getResponseBody()) {
-        body.write(answer);
-      }
-      enough.countDown();
-    }
-
-    private List<String> wrong(String data) {
-      return switch (lie) {
-        case SKIPS -> List.of();
-        case REPEATS -> List.of(data, data);
-        case CHANGES_A_BYTE -> List.of(data.replace("action", "actiom"));
-        case SHOWS_AN_EARLIER_EVENT -> List.of(events.getFirst());
-        case NONE, FALLS_SILENT, REFUSES_YET_STORES -> List.of(data);
-      };
-    }
-
-    private void send(String type, int seq, String rest) throws IOException {
-      String frame =
-          "{\"type\":\"%s\",\"topic\":\"%s\",\"seq\":%d,%s}".formatted(type, topic, seq, rest);
-      viewer.write(("data: " + frame + "\n\n").getBytes(UTF_8));
-      viewer.flush();
     }
   }
 }

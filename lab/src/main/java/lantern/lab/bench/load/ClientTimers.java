@@ -14,6 +14,9 @@ final class ClientTimers {
   private static final int LONGEST_SLACK_S = 10;
   private static final int MOST_DOUBLINGS = 4;
 
+  /** No heartbeat allows less silence than this. */
+  static final long LEAST_SILENCE_MICROS = silenceMicros(1);
+
   private int failures;
   private int timeouts;
   private boolean connected;

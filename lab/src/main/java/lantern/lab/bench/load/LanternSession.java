@@ -5,20 +5,8 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LineBasedFrameDecoder;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +14,10 @@ import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
 import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.report.Measurements.Count;
+import lantern.lab.bench.wire.EventStream;
+import lantern.lab.bench.wire.HttpTransport;
+import lantern.lab.bench.wire.Splitter;
+import lantern.lab.bench.wire.WebSocket;
 import lantern.lab.bench.workload.Catalog;
 import lantern.lab.bench.workload.Stamp;
 
@@ -56,42 +48,48 @@ abstract sealed class LanternSession extends ViewerSession {
   /** The server asked for the subscription to be tried again. */
   abstract void retry(CheckedTopic subscription);
 
-  final void frame(ByteBuf bytes) throws IOException {
-    int length = bytes.readableBytes();
-    byte[] frame = copy(bytes, length);
-    if (length > EVENT.length && Arrays.equals(frame, 0, EVENT.length, EVENT, 0, EVENT.length)) {
-      event(frame, length);
-    } else if (Arrays.equals(frame, 0, length, ROUND_TRIP, 0, ROUND_TRIP.length)) {
+  final void frame(byte[] bytes, int from, int to) throws IOException {
+    if (startsWith(EVENT, bytes, from, to)) {
+      event(bytes, from + EVENT.length, to);
+    } else if (startsWith(TIMED_PING, bytes, from, to)) {
+      pinged(1000 * decimal(bytes, from + TIMED_PING.length, to - 1));
+    } else if (startsWith(ROUND_TRIP, bytes, from, to)) {
       roundTripAnswered();
-    } else if (length > TIMED_PING.length
-        && Arrays.equals(frame, 0, TIMED_PING.length, TIMED_PING, 0, TIMED_PING.length)) {
-      long atMillis = 0;
-      for (int at = TIMED_PING.length; at < length - 1; at++)
-        atMillis = atMillis * 10 + frame[at] - '0';
-      pinged(atMillis * 1000);
-    } else if (!Arrays.equals(frame, 0, length, PING, 0, PING.length)) {
-      control(frame, length);
+    } else if (!startsWith(PING, bytes, from, to)) {
+      control(bytes, from, to);
     }
   }
 
-  /** Counts on the order of fields, since a JSON parser would cost as much as the socket read. */
-  private void event(byte[] frame, int length) {
-    int at = EVENT.length;
-    int topic = 0;
-    for (; frame[at] != '"'; at++) topic = frame[at] == '/' ? 0 : topic * 10 + frame[at] - '0';
-    int seq = 0;
-    for (at += SEQ_LABEL_BYTES; frame[at] != ','; at++) seq = seq * 10 + frame[at] - '0';
-    viewer.event(topic, seq, Stamp.read(frame, at + DATA_LABEL_BYTES, length - 1));
+  static boolean startsWith(byte[] start, byte[] bytes, int from, int to) {
+    return Arrays.equals(bytes, from, Math.min(to, from + start.length), start, 0, start.length);
   }
 
-  private void control(byte[] frame, int length) throws IOException {
+  private static long decimal(byte[] bytes, int from, int to) {
+    long value = 0;
+    for (int at = from; at < to; at++) value = value * 10 + bytes[at] - '0';
+    return value;
+  }
+
+  /** Counts on the order of fields, since a JSON parser would cost as much as the socket read. */
+  private void event(byte[] frame, int from, int to) {
+    int at = from;
+    int topic = 0;
+    for (; at < to && frame[at] != '"'; at++)
+      topic = frame[at] == '/' ? 0 : topic * 10 + frame[at] - '0';
+    int seqEnd = Splitter.indexOf(',', frame, at + SEQ_LABEL_BYTES, to);
+    int seq = (int) decimal(frame, at + SEQ_LABEL_BYTES, seqEnd);
+    viewer.event(
+        topic, seq, seqEnd < 0 ? null : Stamp.read(frame, seqEnd + DATA_LABEL_BYTES, to - 1));
+  }
+
+  private void control(byte[] frame, int from, int to) throws IOException {
     String type = "";
     String epoch = "";
     String word = "";
     String home = "";
     int seq = 0;
     CheckedTopic subscription = null;
-    try (JsonParser json = JSON.createParser(frame, 0, length)) {
+    try (JsonParser json = JSON.createParser(frame, from, to - from)) {
       json.nextToken();
       for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
         json.nextToken();
@@ -141,6 +139,8 @@ abstract sealed class LanternSession extends ViewerSession {
 
     private static final long CLOCK_HOLDS_MICROS = 60 * Crew.MICROS_A_SECOND;
 
+    private final WebSocket socket = new WebSocket(this, null);
+
     /** 0 while no round trip is under way. */
     private long askedMicros;
 
@@ -162,36 +162,35 @@ abstract sealed class LanternSession extends ViewerSession {
     }
 
     @Override
-    List<ChannelHandler> codecs() {
-      return webSocket("/v1/ws?clock=1&movable=1&heartbeat=" + heartbeatS(), null);
+    HttpTransport transport() {
+      return socket;
+    }
+
+    @Override
+    String path() {
+      return "/v1/ws?clock=1&movable=1&heartbeat=" + heartbeatS();
     }
 
     @Override
     void upgraded() {
       setClock(viewer.crew.now());
+      var frames = new ArrayList<String>();
       if (viewer.token == null) {
         viewer.heard();
         viewer.accepted();
       } else {
-        String auth = "{\"type\":\"auth\",\"token\":\"" + viewer.token + "\"}";
-        channel().write(new TextWebSocketFrame(auth));
+        frames.add("{\"type\":\"auth\",\"token\":\"" + viewer.token + "\"}");
       }
       String seals = String.join(",", viewer.seals.values());
-      channel()
-          .write(
-              new TextWebSocketFrame(
-                  "{\"type\":\"heartbeat\",\"seconds\":"
-                      + heartbeatS()
-                      + ",\"seal\":\""
-                      + seals
-                      + "\"}"));
-      viewer.subscriptions.forEach(this::subscribe);
-      channel().flush();
+      frames.add(
+          "{\"type\":\"heartbeat\",\"seconds\":" + heartbeatS() + ",\"seal\":\"" + seals + "\"}");
+      for (CheckedTopic subscription : viewer.subscriptions) frames.add(subscribe(subscription));
+      socket.sendTexts(frames);
     }
 
     @Override
-    void received(Object message) throws IOException {
-      if (message instanceof TextWebSocketFrame text) frame(text.content());
+    void received(byte[] bytes, int from, int to) throws IOException {
+      frame(bytes, from, to);
     }
 
     @Override
@@ -199,10 +198,7 @@ abstract sealed class LanternSession extends ViewerSession {
       subscription.confirmed = false;
       viewer.crew.after(
           ClientTimers.backoffMillis(subscription.refusals++, viewer.crew.random),
-          () -> {
-            subscribe(subscription);
-            channel().flush();
-          });
+          () -> socket.sendTexts(List.of(subscribe(subscription))));
     }
 
     @Override
@@ -235,19 +231,17 @@ abstract sealed class LanternSession extends ViewerSession {
       boolean isProven = provenMicros != 0 && viewer.crew.now() - provenMicros < termMicros;
       if (askedMicros != 0 || isProven) return;
       askedMicros = viewer.crew.now();
-      channel().writeAndFlush(new TextWebSocketFrame("{\"type\":\"unsubscribe\",\"topic\":\"\"}"));
+      socket.sendTexts(List.of("{\"type\":\"unsubscribe\",\"topic\":\"\"}"));
     }
 
     void replace(CheckedTopic old, CheckedTopic next) {
-      channel().write(new TextWebSocketFrame(request("unsubscribe", old) + "\"}"));
-      subscribe(next);
-      channel().flush();
+      socket.sendTexts(List.of(request("unsubscribe", old) + "\"}", subscribe(next)));
     }
 
-    private void subscribe(CheckedTopic subscription) {
+    private String subscribe(CheckedTopic subscription) {
       String cursor = subscription.cursor();
       String rest = cursor == null ? "\"}" : "\",\"cursor\":\"" + cursor + "\"}";
-      channel().write(new TextWebSocketFrame(request("subscribe", subscription) + rest));
+      return request("subscribe", subscription) + rest;
     }
 
     private String request(String type, CheckedTopic subscription) {
@@ -255,15 +249,16 @@ abstract sealed class LanternSession extends ViewerSession {
     }
   }
 
-  static final class EventStream extends LanternSession {
-    private static final String DATA = "data:";
-
-    private static final String RETRY = "retry:";
+  static final class Stream extends LanternSession {
+    private static final byte[] DATA = "data:".getBytes(US_ASCII);
+    private static final byte[] RETRY = "retry:".getBytes(US_ASCII);
 
     /** What a browser waits if the server has not said. */
     private static final long DEFAULT_RETRY_MILLIS = 3000;
 
-    EventStream(CheckingViewer viewer, Backend backend) {
+    private final EventStream stream = new EventStream(this);
+
+    Stream(CheckingViewer viewer, Backend backend) {
       super(viewer, backend);
     }
 
@@ -273,27 +268,17 @@ abstract sealed class LanternSession extends ViewerSession {
     }
 
     @Override
-    List<ChannelHandler> codecs() {
-      var body =
-          new SimpleChannelInboundHandler<HttpContent>() {
-            @Override
-            public void channelActive(ChannelHandlerContext context) {
-              var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri());
-              request.headers().set(HttpHeaderNames.HOST, backend.toString());
-              context.writeAndFlush(request);
-              context.fireChannelActive();
-            }
-
-            @Override
-            protected void channelRead0(ChannelHandlerContext context, HttpContent part) {
-              context.fireChannelRead(part.content().retain());
-              if (part instanceof LastHttpContent) context.close();
-            }
-          };
-      return List.of(new HttpClientCodec(), body, new LineBasedFrameDecoder(FRAME_MAX_BYTES));
+    HttpTransport transport() {
+      return stream;
     }
 
-    private String uri() {
+    @Override
+    void upgraded() {
+      viewer.heard();
+    }
+
+    @Override
+    String path() {
       List<CheckedTopic> all = viewer.subscriptions;
       String uri =
           all.stream().map(this::name).collect(joining("&topic=", "/v1/events?topic=", ""));
@@ -308,15 +293,14 @@ abstract sealed class LanternSession extends ViewerSession {
     }
 
     @Override
-    void received(Object message) throws IOException {
-      if (!(message instanceof ByteBuf line) || line.readableBytes() <= DATA.length()) return;
-      if (line.getByte(line.readerIndex()) == 'r') {
-        viewer.streamRetryMillis =
-            Long.valueOf(line.toString(US_ASCII).substring(RETRY.length()).strip());
+    void received(byte[] line, int from, int to) throws IOException {
+      if (startsWith(DATA, line, from, to) && to - from > DATA.length) {
+        int at = from + DATA.length;
+        frame(line, line[at] == ' ' ? at + 1 : at, to);
+      } else if (startsWith(RETRY, line, from, to)) {
+        String text = new String(line, from, to - from, US_ASCII);
+        viewer.streamRetryMillis = Long.valueOf(text.substring(RETRY.length).strip());
       }
-      if (line.getByte(line.readerIndex()) != 'd') return;
-      line.skipBytes(DATA.length());
-      frame(line.getByte(line.readerIndex()) == ' ' ? line.skipBytes(1) : line);
     }
 
     @Override

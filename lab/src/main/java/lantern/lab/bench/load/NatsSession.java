@@ -3,57 +3,42 @@ package lantern.lab.bench.load;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.DefaultByteBufHolder;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.MessageToMessageDecoder;
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketFrame;
-import java.util.ArrayList;
-import java.util.List;
+import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
 import lantern.lab.bench.load.RunPlan.Backend;
+import lantern.lab.bench.wire.HttpTransport;
+import lantern.lab.bench.wire.Splitter;
+import lantern.lab.bench.wire.WebSocket;
 
 /** NATS over its WebSocket port, where frames are only pieces of a stream. */
 abstract sealed class NatsSession extends ViewerSession {
+  private final WebSocket socket = new WebSocket(this, null);
+  private final Splitter operations = new Operations();
+
   private NatsSession(CheckingViewer viewer, Backend backend) {
     super(viewer, backend);
   }
 
   @Override
-  List<ChannelHandler> codecs() {
-    var codecs = new ArrayList<>(webSocket("/", null));
-    codecs.add(
-        new MessageToMessageDecoder<WebSocketFrame>(WebSocketFrame.class) {
-          @Override
-          protected void decode(
-              ChannelHandlerContext context, WebSocketFrame in, List<Object> out) {
-            out.add(in.content().retain());
-          }
-        });
-    codecs.add(new Operations());
-    return codecs;
+  final HttpTransport transport() {
+    return socket;
   }
-
-  abstract void take(NatsMessage message);
 
   @Override
-  final void received(Object operation) {
-    if (operation instanceof NatsMessage message) take(message);
-    else if (operation.equals("PING")) send("PONG\r\n");
-    else if (operation.equals("PONG")) viewer.confirmAll();
+  final String path() {
+    return "/";
   }
 
-  final void event(NatsMessage message) {
-    int length = message.content().readableBytes();
-    viewer.unnumberedEvent(copy(message.content(), length), 0, length);
+  /** A MSG operation, as its first line and its payload. */
+  abstract void delivered(String line, byte[] bytes, int from, int to);
+
+  @Override
+  final void received(byte[] bytes, int from, int to) throws IOException {
+    operations.accept(bytes, from, to);
   }
 
-  final void send(String text) {
-    channel().writeAndFlush(new BinaryWebSocketFrame(Unpooled.copiedBuffer(text, US_ASCII)));
+  final void say(String text) {
+    socket.sendBinary(text.getBytes(US_ASCII));
   }
 
   /** Plain subscriptions, which keep nothing. */
@@ -69,12 +54,12 @@ abstract sealed class NatsSession extends ViewerSession {
         int topic = subscription.topic;
         text.append("SUB ").append(viewer.crew.catalog.name(topic)).append(" " + topic + "\r\n");
       }
-      send(text + "PING\r\n");
+      say(text + "PING\r\n");
     }
 
     @Override
-    void take(NatsMessage message) {
-      event(message);
+    void delivered(String line, byte[] bytes, int from, int to) {
+      viewer.unnumberedEvent(bytes, from, to);
     }
   }
 
@@ -102,7 +87,7 @@ abstract sealed class NatsSession extends ViewerSession {
               .collect(joining(","));
       long held = viewer.lastMessageId == null ? 0 : Long.parseLong(viewer.lastMessageId);
       String request = REQUEST.formatted(inbox, subjects, held + 1);
-      send(
+      say(
           PeerOutlet.Nats.CONNECT
               + ("SUB " + inbox + " 1\r\nSUB " + inbox + ".events 2\r\n")
               + ("PUB $JS.API.CONSUMER.CREATE.bench " + inbox + " " + request.length() + "\r\n")
@@ -111,47 +96,32 @@ abstract sealed class NatsSession extends ViewerSession {
 
     /** Events can overtake the answer to the request. */
     @Override
-    void take(NatsMessage message) {
-      int receiptAt = message.line.indexOf("$JS.ACK.");
-      if (receiptAt < 0 && message.content().toString(US_ASCII).contains("\"error\"")) {
+    void delivered(String line, byte[] bytes, int from, int to) {
+      int receiptAt = line.indexOf("$JS.ACK.");
+      if (receiptAt < 0 && new String(bytes, from, to - from, US_ASCII).contains("\"error\"")) {
         close();
         return;
       }
       if (!viewer.subscribed()) viewer.confirmAll();
       if (receiptAt < 0) return;
-      viewer.lastMessageId = message.line.substring(receiptAt).split("\\.", -1)[SEQUENCE_AT];
-      event(message);
+      viewer.lastMessageId = line.substring(receiptAt).split("\\.", -1)[SEQUENCE_AT];
+      viewer.unnumberedEvent(bytes, from, to);
     }
   }
 
-  /** A MSG operation. */
-  static final class NatsMessage extends DefaultByteBufHolder {
-    final String line;
-
-    NatsMessage(String line, ByteBuf payload) {
-      super(payload);
-      this.line = line;
-    }
-  }
-
-  /** Gives each MSG as a message, and any other line as a string. */
-  private static final class Operations extends ByteToMessageDecoder {
+  private final class Operations extends Splitter {
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-      int lineBytes = in.bytesBefore((byte) '\n') + 1;
-      if (lineBytes == 0) return;
-      if (in.getByte(in.readerIndex()) != 'M') {
-        out.add(in.readString(lineBytes, US_ASCII).strip());
-        return;
-      }
-      int size = 0;
-      for (int at = in.readerIndex() + lineBytes - 3, unit = 1; in.getByte(at) != ' '; at--) {
-        size += unit * (in.getByte(at) - '0');
-        unit *= 10;
-      }
-      if (in.readableBytes() < lineBytes + size + 2) return;
-      out.add(new NatsMessage(in.readString(lineBytes, US_ASCII), in.readRetainedSlice(size)));
-      in.skipBytes(2);
+    protected int take(byte[] bytes, int from, int to) {
+      int next = indexOf('\n', bytes, from, to) + 1;
+      if (next == 0) return from;
+      String line = new String(bytes, from, next - from, US_ASCII).strip();
+      if (line.equals("PING")) say("PONG\r\n");
+      if (line.equals("PONG")) viewer.confirmAll();
+      if (!line.startsWith("M")) return next;
+      int end = next + Integer.parseInt(line, line.lastIndexOf(' ') + 1, line.length(), 10);
+      if (end + 2 > to) return from;
+      delivered(line, bytes, next, end);
+      return end + 2;
     }
   }
 }

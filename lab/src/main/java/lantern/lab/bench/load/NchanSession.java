@@ -3,22 +3,31 @@ package lantern.lab.bench.load;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
-import io.netty.channel.ChannelHandler;
-import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.URLEncoder;
-import java.util.List;
 import lantern.lab.bench.load.RunPlan.Backend;
+import lantern.lab.bench.wire.HttpTransport;
+import lantern.lab.bench.wire.Splitter;
+import lantern.lab.bench.wire.WebSocket;
 
 /** Nchan's WebSocket subscriber. It asks for message ids only in a workload that must resume. */
 final class NchanSession extends ViewerSession {
   private static final int ID_LABEL_BYTES = "id: ".length();
 
+  private final WebSocket socket;
+
   NchanSession(CheckingViewer viewer, Backend backend) {
     super(viewer, backend);
+    boolean resumes = viewer.crew.workload.phases().stream().anyMatch(phase -> phase.away() > 0);
+    socket = new WebSocket(this, resumes ? "ws+meta.nchan" : null);
   }
 
   @Override
-  List<ChannelHandler> codecs() {
+  HttpTransport transport() {
+    return socket;
+  }
+
+  @Override
+  String path() {
     String path =
         viewer.subscriptions.stream()
             .map(subscription -> viewer.crew.catalog.name(subscription.topic))
@@ -27,8 +36,7 @@ final class NchanSession extends ViewerSession {
       path +=
           "?last_event_id=" + URLEncoder.encode(viewer.lastMessageId, US_ASCII).replace("%3A", ":");
     }
-    boolean resumes = viewer.crew.workload.phases().stream().anyMatch(phase -> phase.away() > 0);
-    return webSocket(path, resumes ? "ws+meta.nchan" : null);
+    return path;
   }
 
   @Override
@@ -38,15 +46,13 @@ final class NchanSession extends ViewerSession {
   }
 
   @Override
-  void received(Object message) {
-    if (!(message instanceof WebSocketFrame frame)) return;
-    int length = frame.content().readableBytes();
-    byte[] bytes = copy(frame.content(), length);
-    int payloadAt = frame.content().bytesBefore((byte) '{');
-    if (payloadAt > 0) {
-      int idBytes = frame.content().bytesBefore((byte) '\n') - ID_LABEL_BYTES;
-      viewer.lastMessageId = new String(bytes, ID_LABEL_BYTES, idBytes, US_ASCII);
+  void received(byte[] bytes, int from, int to) {
+    int payloadAt = Splitter.indexOf('{', bytes, from, to);
+    if (payloadAt > from) {
+      int idAt = from + ID_LABEL_BYTES;
+      int idEnd = Splitter.indexOf('\n', bytes, from, to);
+      viewer.lastMessageId = new String(bytes, idAt, idEnd - idAt, US_ASCII);
     }
-    viewer.unnumberedEvent(bytes, Math.max(0, payloadAt), length);
+    viewer.unnumberedEvent(bytes, Math.max(from, payloadAt), to);
   }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Publishes this process's topics, each in its home, and keeps account of the answers. */
 sealed class PublisherCrew extends Crew permits FloodCrew {
   private static final long TICK_MICROS = 500;
+  private static final long IDLE_TICK_MICROS = 50_000;
 
   /** Carries events to one site's servers, and tells the crew what became of each. */
   interface Outlet {
@@ -56,7 +57,7 @@ sealed class PublisherCrew extends Crew permits FloodCrew {
    * The ordinary topics are numbered from {@code first}, and the steady ones from {@code steady}.
    */
   PublisherCrew(Setting setting, SplittableRandom random, int first, int steady, int end) {
-    super(setting, TICK_MICROS, false, random);
+    super(setting, publishes(setting) ? TICK_MICROS : IDLE_TICK_MICROS, null, random);
     payloads = new Payloads(workload, random.split());
     for (Share share : setting.shares()) {
       Site site = setting.plan().sites().get(share.site());
@@ -78,6 +79,11 @@ sealed class PublisherCrew extends Crew permits FloodCrew {
             / setting.plan().sites().size()
             / setting.shares().getFirst().count()
             * homes.size());
+  }
+
+  private static boolean publishes(Setting setting) {
+    return setting.shares().stream()
+        .anyMatch(share -> !setting.plan().sites().get(share.site()).publish().isEmpty());
   }
 
   private EventSchedule source(Share share, int fromTopic, int toTopic) {

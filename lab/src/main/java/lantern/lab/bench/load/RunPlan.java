@@ -1,5 +1,6 @@
 package lantern.lab.bench.load;
 
+import io.netty.util.NetUtil;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.util.List;
@@ -30,6 +31,11 @@ public record RunPlan(String run, Dialect dialect, Workload workload, List<Site>
   public record Backend(String label, String host, int port, @Nullable URI readyz) {
     public static Backend unchecked(String region, String host, int port) {
       return new Backend(region + "/" + host + ":" + port, host, port, null);
+    }
+
+    /** Only an address counts, since a name may stand for any machine. */
+    boolean isLoopback() {
+      return host.startsWith("127.") && NetUtil.isValidIpV4Address(host);
     }
 
     @Override

@@ -1,33 +1,19 @@
 package lantern.lab.bench.load;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.util.ReferenceCountUtil;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLEngine;
 import lantern.lab.bench.load.RunPlan.Backend;
+import lantern.lab.bench.wire.HttpTransport;
+import lantern.lab.bench.wire.OpenTls;
 import org.jspecify.annotations.Nullable;
 
-/** One connection of a viewer. Subclasses speak the dialects. */
-abstract class ViewerSession extends ChannelInboundHandlerAdapter {
-  static final int FRAME_MAX_BYTES = 1 << 20;
-  private static final int SLOW_SOCKET_BYTES = 64 * 1024;
-  private static final int SIP_BYTES = 1024;
-
+/**
+ * One connection of a viewer. It joins a socket, its TLS and a transport. Subclasses speak the
+ * dialects.
+ */
+abstract class ViewerSession implements OpenTls.Ends, HttpTransport.Ends {
   /** What a server does that is asked for no heartbeat. */
   private static final int DEFAULT_HEARTBEAT_S = 25;
 
@@ -37,22 +23,30 @@ abstract class ViewerSession extends ChannelInboundHandlerAdapter {
   /** More time for the next frame, which the server has announced as large. */
   long graceMicros;
 
-  private final @Nullable SSLEngine tls;
-  private @Nullable Channel channel;
+  // A connection with TLS has one of these two.
+  private final @Nullable OpenTls openTls;
+  private final @Nullable SSLEngine secureTls;
+
+  private @Nullable Link link;
+  private boolean closing;
 
   ViewerSession(CheckingViewer viewer, Backend backend) {
     this.viewer = viewer;
     this.backend = backend;
-    this.tls = viewer.crew.startTls(backend);
+    boolean open = viewer.crew.setting.credentials().allowsOpenTls(backend);
+    this.openTls = open ? new OpenTls(viewer.crew.crypto, this) : null;
+    this.secureTls = open ? null : viewer.crew.startTls(backend);
   }
 
-  /** The handlers that go before this one. */
-  abstract List<ChannelHandler> codecs();
+  abstract HttpTransport transport();
 
-  abstract void received(Object message) throws IOException;
+  /** What the transport's request asks for. */
+  abstract String path();
 
-  /** The WebSocket is open. */
-  void upgraded() {}
+  abstract void received(byte[] bytes, int from, int to) throws IOException;
+
+  /** The transport is open. */
+  abstract void upgraded();
 
   int heartbeatS() {
     return DEFAULT_HEARTBEAT_S;
@@ -64,89 +58,88 @@ abstract class ViewerSession extends ChannelInboundHandlerAdapter {
   }
 
   final void dial() {
-    var handlers = new ArrayList<>(codecs());
-    handlers.add(this);
-    channel = viewer.crew.dial(backend, tls, handlers);
-    if (viewer.slow()) {
-      // A large buffer here would hide a stall from the server for minutes.
-      channel.config().setOption(ChannelOption.SO_RCVBUF, SLOW_SOCKET_BYTES);
-      // Not left until the stall: a channel keeps the allocator of its first read.
-      channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(SIP_BYTES));
-    }
-    channel.closeFuture().addListener(_ -> viewer.crew.after(0, this::closed));
-  }
-
-  final List<ChannelHandler> webSocket(String path, @Nullable String subprotocol) {
-    var config =
-        WebSocketClientProtocolConfig.newBuilder()
-            .webSocketUri("ws://" + backend + path)
-            .subprotocol(subprotocol)
-            .generateOriginHeader(false)
-            .maxFramePayloadLength(Integer.MAX_VALUE)
-            .withUTF8Validator(false)
-            .handshakeTimeoutMillis(Integer.MAX_VALUE)
-            .build();
-    return List.of(
-        new HttpClientCodec(),
-        new HttpObjectAggregator(8192),
-        new WebSocketClientProtocolHandler(config));
-  }
-
-  /** Copies the bytes to the start of the crew's scratch array. */
-  final byte[] copy(ByteBuf bytes, int length) {
-    bytes.getBytes(bytes.readerIndex(), viewer.crew.scratch, 0, length);
-    return viewer.crew.scratch;
-  }
-
-  final Channel channel() {
-    return Objects.requireNonNull(channel);
+    boolean direct = Epoll.isAvailable() && secureTls == null && !viewer.slow();
+    link = direct ? new DirectLink(this) : new ChannelLink(this, secureTls);
   }
 
   final void stall(boolean stalled) {
-    channel().config().setAutoRead(!stalled);
+    if (link instanceof ChannelLink channel) channel.stall(stalled);
   }
 
   final void sip() {
-    channel().read();
-  }
-
-  final void close() {
-    channel().close();
-  }
-
-  private void closed() {
-    if (viewer.uses(this)) viewer.closed(this);
+    if (link instanceof ChannelLink channel) channel.sip();
   }
 
   @Override
-  public final void channelRead(ChannelHandlerContext context, Object message) throws IOException {
-    try {
-      if (!viewer.uses(this)) return;
-      viewer.heard();
-      graceMicros = 0;
-      received(message);
-    } finally {
-      ReferenceCountUtil.release(message);
-    }
+  public final void close() {
+    if (closing) return;
+    closing = true;
+    transport().sayGoodbye();
+    if (openTls != null) openTls.sayGoodbye();
+    Objects.requireNonNull(link).close();
+  }
+
+  // The link calls these.
+
+  final void connected() {
+    viewer.advanced();
+    if (openTls != null) openTls.start(backend.host());
+    else transport().request(backend.toString(), path());
+  }
+
+  final void arrived(byte[] bytes, int length) throws IOException {
+    viewer.crew.pace.read();
+    if (closing) return;
+    if (openTls != null) openTls.accept(bytes, 0, length);
+    else read(bytes, 0, length);
+  }
+
+  final void disconnected() {
+    closing = true;
+    viewer.crew.after(
+        0,
+        () -> {
+          if (viewer.uses(this)) viewer.closed(this);
+        });
+  }
+
+  // TLS calls these.
+
+  @Override
+  public final void write(byte[] bytes) {
+    Objects.requireNonNull(link).write(bytes);
   }
 
   @Override
-  public final void channelActive(ChannelHandlerContext context) {
-    if (viewer.uses(this)) viewer.advanced();
+  public final void secured() {
+    viewer.advanced();
+    transport().request(backend.toString(), path());
   }
 
   @Override
-  public final void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!viewer.uses(this)) return;
-    if (event == SslHandshakeCompletionEvent.SUCCESS) viewer.advanced();
-    if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
-      viewer.advanced();
-      upgraded();
-    }
+  public final void read(byte[] bytes, int from, int to) throws IOException {
+    transport().accept(bytes, from, to);
+  }
+
+  // The transport calls these.
+
+  @Override
+  public final void send(byte[] bytes) {
+    if (openTls != null) openTls.send(bytes);
+    else write(bytes);
   }
 
   @Override
-  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    context.close();
+  public final void opened() {
+    viewer.advanced();
+    upgraded();
+  }
+
+  @Override
+  public final void message(byte[] bytes, int from, int to) throws IOException {
+    if (closing) return;
+    viewer.heard();
+    graceMicros = 0;
+    received(bytes, from, to);
   }
 }

@@ -10,8 +10,11 @@ import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import lantern.lab.bench.report.LoadHostFigures;
 import lantern.lab.bench.report.PhaseTable;
 import lantern.lab.bench.report.ReplicaFigures;
 import lantern.lab.bench.report.RunResult.Stretch;
@@ -23,6 +26,8 @@ final class MachinesReport {
   private static final double LEAST_THREAD_CORES = 0.005;
 
   private record Row(String label, ReplicaFigures clients, HostSamples host) {}
+
+  private record LoadRow(Stretch phase, String name, LoadHostFigures figures) {}
 
   private final GatheredRun run;
   private final PrintWriter out;
@@ -43,13 +48,15 @@ final class MachinesReport {
     generators = run.hosts().stream().filter(host -> !host.ranLantern()).toList();
   }
 
-  void print(boolean eachReplica) {
+  void print(boolean eachReplica, boolean eachLoadHost) {
     out.printf("== %s%n%nTimes in ms. p99 is that of the worst pair of regions.%n", run.name());
     PhaseTable.of(run.result()).print(out);
     if (!run.hosts().isEmpty()) {
       hosts();
       threads();
     }
+    latestLoadHosts();
+    if (eachLoadHost) phases.forEach(this::everyLoadHost);
     if (eachReplica) phases.forEach(this::replicas);
     out.println();
     notes();
@@ -111,6 +118,45 @@ final class MachinesReport {
         .orElse(Double.NaN);
   }
 
+  private void latestLoadHosts() {
+    if (run.result().total().loadHosts().size() < 2) return;
+    out.printf("%nThe load host whose timers ran latest. The totals include it.%n");
+    Comparator<LoadRow> byLateness = Comparator.comparingDouble(it -> it.figures().late().p99Ms());
+    loadHosts(phases.stream().flatMap(phase -> loadRows(phase).max(byLateness).stream()));
+  }
+
+  private void everyLoadHost(Stretch phase) {
+    out.printf("%nEach load host in %s.%n", phase.name());
+    loadHosts(loadRows(phase));
+  }
+
+  private static Stream<LoadRow> loadRows(Stretch phase) {
+    return phase.loadHosts().entrySet().stream()
+        .map(host -> new LoadRow(phase, host.getKey(), host.getValue()));
+  }
+
+  private void loadHosts(Stream<LoadRow> rows) {
+    var table =
+        new TextTable<>(rows.toList())
+            .text("phase", row -> row.phase().name())
+            .text("load host", LoadRow::name);
+    LoadHostFigures.columns(table, LoadRow::figures)
+        .number("its host", 2, row -> samples(row).cores(BUSY))
+        .number("stolen", 2, row -> samples(row).cores(STOLEN))
+        .number("TCP resent/s", 0, row -> samples(row).perSecond(RESENT))
+        .print(out);
+  }
+
+  private HostSamples samples(LoadRow row) {
+    return samples(row.phase(), host -> host.name().equals(row.name()));
+  }
+
+  /** None, if there is no such host. */
+  private HostSamples samples(Stretch phase, Predicate<HostSamples> which) {
+    return run.during(
+        phase, run.hosts().stream().filter(which).findAny().orElse(new HostSamples("", List.of())));
+  }
+
   private void replicas(Stretch phase) {
     out.printf("%nEach replica in %s.%n", phase.name());
     new TextTable<>(phase.replicas().entrySet().stream().map(it -> row(phase, it)).toList())
@@ -118,6 +164,7 @@ final class MachinesReport {
         .number("viewers", 0, row -> row.clients().viewers())
         .number("p50", 0, row -> ifAny(row.clients().deliveryP50Ms()))
         .number("p99", 0, row -> ifAny(row.clients().deliveryP99Ms()))
+        .number("worst 5 s", 0, row -> ifAny(row.clients().worstFiveSecondsP99Ms()))
         .number("ack p99", 0, row -> ifAny(row.clients().ackP99Ms()))
         .number("99.9% back", 0, row -> ifAny(row.clients().backP999Ms()))
         .number("refused", 0, row -> row.clients().refused())
@@ -134,12 +181,8 @@ final class MachinesReport {
   }
 
   private Row row(Stretch phase, Map.Entry<String, ReplicaFigures> replica) {
-    HostSamples host =
-        run.hosts().stream()
-            .filter(it -> isLabelOf(replica.getKey(), it))
-            .findAny()
-            .orElse(new HostSamples("", List.of()));
-    return new Row(replica.getKey(), replica.getValue(), run.during(phase, host));
+    HostSamples host = samples(phase, it -> isLabelOf(replica.getKey(), it));
+    return new Row(replica.getKey(), replica.getValue(), host);
   }
 
   /** Each host says which of how many it was, so the report can tell that some are missing. */

@@ -29,13 +29,16 @@ public final class ReportCommand implements Callable<Integer> {
   @Option(names = "--replicas", description = "Add a row for each replica in each phase.")
   private boolean eachReplica;
 
+  @Option(names = "--load-hosts", description = "Add a row for each load host in each phase.")
+  private boolean eachLoadHost;
+
   @Override
   public Integer call() throws IOException {
     PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
     var unfinished = new ArrayList<String>();
     List<GatheredRun> runs = GatheredRun.under(Objects.requireNonNull(path), unfinished);
     if (runs.isEmpty() && unfinished.isEmpty()) throw new IOException("no run under " + path);
-    for (GatheredRun run : runs) new MachinesReport(run, out).print(eachReplica);
+    for (GatheredRun run : runs) new MachinesReport(run, out).print(eachReplica, eachLoadHost);
     for (String run : unfinished) {
       out.println(run + " HAS NO RESULT: see notes.txt and bench.log on its first load host");
     }

@@ -50,7 +50,9 @@ public final class Measurements {
     RESETS,
     NOT_LIVE,
     ROUND_TRIPS,
-    VIOLATIONS
+    VIOLATIONS,
+    /** Processor time. Only a load host's own tally has it. */
+    GENERATOR_MICROS
   }
 
   /** Durations that are measured, besides each pair of regions' latency. */
@@ -69,7 +71,7 @@ public final class Measurements {
     MOVE,
     /** How much of either the viewer spent waiting for the generator. */
     RETURN_DELAY,
-    /** From the scheduled publish to its delivery, by one replica. */
+    /** Unused, but named in the results that 0.7.0 saved. */
     DELIVERY,
     /** From the scheduled publish to its delivery, for viewers who neither leave nor stall. */
     STAYED,
@@ -85,6 +87,7 @@ public final class Measurements {
       Map<String, byte[]> sendLags,
       Map<String, byte[]> readLags,
       Map<String, Packed> replicas,
+      Map<String, byte[]> replicaDeliveries,
       List<Violation> examples,
       double busiest,
       Stall longestStall) {}
@@ -96,6 +99,7 @@ public final class Measurements {
   private final Map<String, Histogram> sendLags = new HashMap<>();
   private final Map<String, Histogram> readLags = new HashMap<>();
   private final Map<String, Measurements> replicas = new HashMap<>();
+  private final Map<String, Histogram> replicaDeliveries = new HashMap<>();
   private double busiest;
   private Stall longestStall = Stall.NONE;
 
@@ -110,6 +114,11 @@ public final class Measurements {
   /** The pair is named {@code home>viewer}. */
   public void recordDelivery(String pair, long micros) {
     put(pairs, pair, micros);
+  }
+
+  /** Only {@link #pack} passes these on, for {@link ReplicaLatencies}. */
+  public void recordDeliveryBy(String replica, long micros) {
+    put(replicaDeliveries, replica, micros);
   }
 
   /** An event of that home was offered so long after it was due. */
@@ -148,6 +157,8 @@ public final class Measurements {
   public Packed pack() {
     var packedReplicas = new HashMap<String, Packed>();
     replicas.forEach((name, replica) -> packedReplicas.put(name, replica.pack()));
+    var deliveries = new HashMap<String, byte[]>();
+    replicaDeliveries.forEach((name, some) -> deliveries.put(name, ReplicaLatencies.encode(some)));
     return new Packed(
         counts,
         encode(times),
@@ -155,6 +166,7 @@ public final class Measurements {
         encode(sendLags),
         encode(readLags),
         packedReplicas,
+        deliveries,
         examples,
         busiest,
         longestStall);
@@ -176,12 +188,16 @@ public final class Measurements {
 
   /** Takes over the other's histograms, so the other must not be used again. */
   public Measurements add(Measurements other) {
+    other.replicas.forEach((name, replica) -> replicas.merge(name, replica, Measurements::add));
+    return addWithoutReplicas(other);
+  }
+
+  public Measurements addWithoutReplicas(Measurements other) {
     Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
     absorb(times, other.times);
     absorb(pairs, other.pairs);
     absorb(sendLags, other.sendLags);
     absorb(readLags, other.readLags);
-    other.replicas.forEach((name, replica) -> replicas.merge(name, replica, Measurements::add));
     other.examples.forEach(this::keep);
     busy(other.busiest);
     if (other.longestStall.millis() > longestStall.millis()) longestStall = other.longestStall;
@@ -262,7 +278,7 @@ public final class Measurements {
     if (examples.size() < EXAMPLES_KEPT) examples.add(violation);
   }
 
-  private static Histogram histogram() {
+  static Histogram histogram() {
     return new Histogram(2);
   }
 

@@ -51,7 +51,8 @@ public record RunResult(
       long serverBytes,
       @Nullable GeneratorDelay own,
       @Nullable FaultOutcome fault,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, ReplicaFigures> replicas) {
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, ReplicaFigures> replicas,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, LoadHostFigures> loadHosts) {
     public long count(Count count) {
       return counts.getOrDefault(count, 0L);
     }

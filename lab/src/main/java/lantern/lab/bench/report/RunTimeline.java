@@ -3,8 +3,10 @@ package lantern.lab.bench.report;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import lantern.lab.bench.report.Measurements.Count;
@@ -19,12 +21,22 @@ public final class RunTimeline {
   /** What the server's processes had used by the start of a second. */
   public record Usage(double cpuSeconds, long memoryBytes) {}
 
+  private record Window(long fromSecond, long toSecond) {}
+
   // Kept packed: a long run has thousands of histograms for each pair of regions.
   private final NavigableMap<Long, List<Measurements.Packed>> seconds = new TreeMap<>();
   private final NavigableMap<Long, Usage> usage = new TreeMap<>();
+  private final ReplicaLatencies replicaLatencies = new ReplicaLatencies();
+  private final Map<String, RunTimeline> loadHosts = new TreeMap<>();
 
   public synchronized void add(long second, Measurements.Packed tally) {
     seconds.computeIfAbsent(second, _ -> new ArrayList<>()).add(tally);
+    tally.replicaDeliveries().forEach((name, some) -> replicaLatencies.add(name, second, some));
+  }
+
+  /** What one of the host's processes measured in the phase that began then. It is in no sum. */
+  public synchronized void addOwn(String host, long firstSecond, Measurements.Packed tally) {
+    loadHosts.computeIfAbsent(host, _ -> new RunTimeline()).add(firstSecond, tally);
   }
 
   public synchronized void add(long second, Usage used) {
@@ -35,6 +47,7 @@ public final class RunTimeline {
   public synchronized Measurements settle(long second) {
     Measurements sum = sum(second, second + 1);
     seconds.put(second, new ArrayList<>(List.of(sum.pack())));
+    replicaLatencies.settle(second);
     return sum;
   }
 
@@ -76,12 +89,13 @@ public final class RunTimeline {
     for (Count count : Count.values()) counts.put(count, sum.count(count));
     var times = new EnumMap<Time, Spread>(Time.class);
     for (Time time : Time.values()) times.put(time, sum.spread(time));
-    var replicas = new TreeMap<String, ReplicaFigures>();
-    sum.replicas().forEach((label, replica) -> replicas.put(label, ReplicaFigures.of(replica)));
+    var hosts = new TreeMap<String, LoadHostFigures>();
+    loadHosts.forEach(
+        (host, own) ->
+            hosts.put(
+                host, LoadHostFigures.of(own.sum(fromSecond, toSecond), toSecond - fromSecond)));
     List<Measurements> windows =
-        LongStream.rangeClosed(fromSecond, Math.max(fromSecond, toSecond - WINDOW_SECONDS))
-            .mapToObj(from -> sum(from, Math.min(from + WINDOW_SECONDS, toSecond)))
-            .toList();
+        windows(fromSecond, toSecond).map(it -> sum(it.fromSecond(), it.toSecond())).toList();
     double worstWindowMs = windows.stream().mapToDouble(Measurements::worstP99Ms).max().orElse(0);
     double busy = each(fromSecond, toSecond).mapToDouble(Measurements::busiest).average().orElse(0);
     FaultOutcome fault =
@@ -113,7 +127,31 @@ public final class RunTimeline {
         after.memoryBytes(),
         own,
         fault,
-        replicas);
+        replicas(sum, fromSecond, toSecond),
+        hosts);
+  }
+
+  private Map<String, ReplicaFigures> replicas(Measurements sum, long fromSecond, long toSecond) {
+    var figures = new TreeMap<String, ReplicaFigures>();
+    var names = new TreeSet<>(replicaLatencies.names());
+    names.addAll(sum.replicas().keySet());
+    for (String name : names) {
+      Spread delivery = replicaLatencies.spread(name, fromSecond, toSecond);
+      if (delivery.count() == 0 && !sum.replicas().containsKey(name)) continue;
+      double worstMs =
+          windows(fromSecond, toSecond)
+              .mapToDouble(
+                  it -> replicaLatencies.spread(name, it.fromSecond(), it.toSecond()).p99Ms())
+              .max()
+              .orElse(0);
+      figures.put(name, ReplicaFigures.of(sum.of(name), delivery, worstMs));
+    }
+    return figures;
+  }
+
+  private static Stream<Window> windows(long fromSecond, long toSecond) {
+    return LongStream.rangeClosed(fromSecond, Math.max(fromSecond, toSecond - WINDOW_SECONDS))
+        .mapToObj(from -> new Window(from, Math.min(from + WINDOW_SECONDS, toSecond)));
   }
 
   private Stream<Measurements> each(long fromSecond, long toSecond) {

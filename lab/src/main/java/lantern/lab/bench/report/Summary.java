@@ -42,7 +42,7 @@ public final class Summary {
     Count.REFUSED, Count.UNKNOWN, Count.UNSENT, Count.DROPPED, Count.VIOLATIONS
   };
   private static final int CEILING_P99_MS = 100;
-  private static final int WORST_REPLICAS_NAMED = 3;
+  private static final int WORST_NAMED = 3;
 
   private final PrintWriter out;
 
@@ -177,8 +177,11 @@ public final class Summary {
     spread("moved to another region", phase, Time.MOVE);
     if (phase.pairs().size() > 1) pairs(phase);
     if (phase.fault() != null) fault(phase, phase.fault());
-    replicas(phase, "p99", ReplicaFigures::deliveryP99Ms);
-    replicas(phase, "99.9% back", ReplicaFigures::backP999Ms);
+    worstOf(phase.replicas(), "replica, p99", ReplicaFigures::deliveryP99Ms);
+    worstOf(phase.replicas(), "replica, 99.9% back", ReplicaFigures::backP999Ms);
+    worstOf(phase.loadHosts(), "load host, p99", LoadHostFigures::deliveryP99Ms);
+    worstOf(phase.loadHosts(), "load host, 99.9% back", host -> host.back().p999Ms());
+    worstOf(phase.loadHosts(), "load host, timers' p99", host -> host.late().p99Ms());
     if (phase.serverBytes() > 0) {
       out.printf(
           Locale.ROOT,
@@ -218,20 +221,19 @@ public final class Summary {
         PhaseTable.level(phase));
   }
 
-  private void replicas(Stretch phase, String label, ToDoubleFunction<ReplicaFigures> figure) {
-    Comparator<Map.Entry<String, ReplicaFigures>> order =
+  private <F> void worstOf(Map<String, F> parts, String label, ToDoubleFunction<F> figure) {
+    Comparator<Map.Entry<String, F>> order =
         Map.Entry.comparingByValue(Comparator.comparingDouble(figure).reversed());
     var worstFirst =
-        phase.replicas().entrySet().stream()
-            .filter(replica -> figure.applyAsDouble(replica.getValue()) > 0)
+        parts.entrySet().stream()
+            .filter(part -> figure.applyAsDouble(part.getValue()) > 0)
             .sorted(order)
             .toList();
     if (worstFirst.size() < 2) return;
     double medianMs = figure.applyAsDouble(worstFirst.get(worstFirst.size() / 2).getValue());
-    out.printf(Locale.ROOT, "  by replica, %s: median %.1f ms; worst", label, medianMs);
-    for (var replica : worstFirst.stream().limit(WORST_REPLICAS_NAMED).toList()) {
-      out.printf(
-          Locale.ROOT, "  %s %.1f", replica.getKey(), figure.applyAsDouble(replica.getValue()));
+    out.printf(Locale.ROOT, "  by %s: median %.1f ms; worst", label, medianMs);
+    for (var part : worstFirst.stream().limit(WORST_NAMED).toList()) {
+      out.printf(Locale.ROOT, "  %s %.1f", part.getKey(), figure.applyAsDouble(part.getValue()));
     }
     out.println();
   }

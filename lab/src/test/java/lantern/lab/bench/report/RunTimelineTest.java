@@ -96,9 +96,9 @@ class RunTimelineTest {
   void replicasAreAddedUpOverProcessesAndKeptApart() {
     for (int process = 0; process < 2; process++) {
       var tally = new Measurements();
-      tally.of("lisbon/a").record(Time.DELIVERY, 20_000);
+      tally.recordDeliveryBy("lisbon/a", 20_000);
       tally.of("lisbon/a").add(Count.REFUSED, 3);
-      tally.of("sydney/b").record(Time.DELIVERY, process == 0 ? 20_000 : 900_000);
+      tally.recordDeliveryBy("sydney/b", process == 0 ? 20_000 : 900_000);
       tally.of("sydney/b").add(Count.REFUSED, 100);
       timeline.add(0, tally.pack());
     }
@@ -106,6 +106,50 @@ class RunTimelineTest {
     assertEquals(20, requireNonNull(replicas.get("lisbon/a")).deliveryP99Ms(), 1);
     assertEquals(900, requireNonNull(replicas.get("sydney/b")).deliveryP99Ms(), 9);
     assertEquals(6, fault(0, 1, "sydney").untouchedRefused());
+  }
+
+  @Test
+  void aReplicasWorstFiveSecondsAreItsOwn() {
+    for (int second = 0; second < 60; second++) {
+      var tally = new Measurements();
+      for (int i = 0; i < 100; i++) {
+        tally.recordDeliveryBy("sydney/well", 20_000);
+        tally.recordDeliveryBy("sydney/slow", second == 30 && i < 20 ? 900_000 : 20_000);
+      }
+      timeline.add(second, tally.pack());
+      if (second % 2 == 0) timeline.settle(second);
+    }
+    var slow = requireNonNull(phase(0, 60).replicas().get("sydney/slow"));
+    assertEquals(20, slow.deliveryP99Ms(), 1);
+    assertEquals(900, slow.worstFiveSecondsP99Ms(), 9);
+    assertEquals(
+        20, requireNonNull(phase(0, 60).replicas().get("sydney/well")).worstFiveSecondsP99Ms(), 1);
+    assertEquals(
+        20, requireNonNull(phase(0, 30).replicas().get("sydney/slow")).worstFiveSecondsP99Ms(), 1);
+  }
+
+  @Test
+  void aStarvedLoadHostShowsAsThatAndStaysInTheTotals() {
+    for (String host : List.of("well", "starved", "starved")) {
+      boolean starved = host.equals("starved");
+      var tally = new Measurements();
+      tally.late(starved ? 800_000 : 100, 5000, host);
+      tally.record(Time.CATCH_UP, starved ? 11_000_000 : 2_000_000);
+      tally.add(Count.TIMED_OUT, starved ? 7 : 0);
+      tally.add(Count.GENERATOR_MICROS, 1_000_000);
+      timeline.add(3, tally.pack());
+      timeline.addOwn(host, 0, tally.pack());
+    }
+    Stretch storm = phase(0, 10);
+    var starved = requireNonNull(storm.loadHosts().get("starved"));
+    var well = requireNonNull(storm.loadHosts().get("well"));
+    assertEquals(800, starved.late().maxMs(), 8);
+    assertEquals(0.1, well.late().maxMs(), 0.01);
+    assertEquals(2000, well.back().p999Ms(), 20);
+    assertEquals(0.2, starved.cores(), 0.001);
+    assertEquals(List.of(14L, 0L), List.of(starved.timedOut(), well.timedOut()));
+    assertEquals(14, storm.count(Count.TIMED_OUT));
+    assertEquals(11_000, requireNonNull(storm.times().get(Time.CATCH_UP)).p999Ms(), 110);
   }
 
   private Stretch phase(long fromSecond, long toSecond, String... touched) {

@@ -16,7 +16,7 @@ class SummaryTest {
     var total =
         new RunResult.Stretch(
             "total", 1, Map.of(), Map.of(), null, Map.of(), 0, 0, 0, false, 0, 0, null, null,
-            Map.of());
+            Map.of(), Map.of());
     var examples = List.of(new Violation(Kind.LOST, "a"), new Violation(Kind.GAP, "b"));
     var text = new StringWriter();
 
