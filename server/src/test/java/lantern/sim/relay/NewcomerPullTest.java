@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import lantern.replication.relay.Inspection;
@@ -49,6 +50,35 @@ class NewcomerPullTest {
     world.runFor(ofSeconds(5));
 
     assertEquals(2, newcomer.process.report().relay().feeds().size());
+  }
+
+  @Test
+  void itRelievesNoPullerWhileOneNeighbourLacksTheFile() {
+    for (int late = 1; late <= 3; late++) {
+      try (var grown = new World(Settings.of(1, 4).withLanes(8), 1)) {
+        var files = new ConfigFiles(grown);
+        var first = grown.machines.subList(0, 4);
+        first.forEach(it -> files.start(it, files.listing(first, ofMinutes(10))));
+        grown.runUntil("all are ready", () -> first.stream().allMatch(grown::isWell));
+        var whole = files.listing(grown.machines, ofMinutes(10));
+        for (var it : first) if (!it.equals(first.get(late))) files.give(it, () -> whole);
+        grown.runFor(ofSeconds(10));
+
+        files.start(grown.machines.getLast(), whole);
+
+        for (int step = 0; step < 1000; step++) assertOnePuller(grown.runFor(ofMillis(10)));
+      }
+    }
+  }
+
+  private static void assertOnePuller(World world) {
+    for (var lane : world.topology.lanes()) {
+      var pullers =
+          world.in(1).stream()
+              .filter(it -> Inspection.isPuller(RelayJudge.relay(it), lane, it.nowNanos()))
+              .toList();
+      assertTrue(pullers.size() <= 1, lane + " is pulled by " + pullers);
+    }
   }
 
   /** The last of five machines is the newcomer. */

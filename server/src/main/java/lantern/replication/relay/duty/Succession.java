@@ -1,5 +1,7 @@
 package lantern.replication.relay.duty;
 
+import java.util.List;
+import java.util.function.Predicate;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -87,7 +89,8 @@ public final class Succession {
     duty.setMayBecomeNext(
         !peers.any(
             it -> !it.isPuller() && it.rank().beats(rank) && !health.isFading(it.id(), nowNanos)));
-    duty.review(rank, peers, candidacy.hasSource(), isPulling, this::mayKeep, nowNanos);
+    Predicate<Peer> mayKeep = it -> mayKeep(it) || isTooNewToRelieve(it, nowNanos);
+    duty.review(rank, peers, candidacy.hasSource(), isPulling, mayKeep, nowNanos);
 
     boolean isOwn = duty.claim() == Claim.PULLER;
     if (isOwn && standing.claim != Claim.PULLER) takeOver(peers);
@@ -118,6 +121,17 @@ public final class Succession {
         && rank.hearsMajority()
         && rank.turn() < context.topology().replicas(context.region()).size()
         && !context.neighbourhood().health().placement().evensLoadToTake(other.id());
+  }
+
+  /**
+   * A neighbour whose config file lacks this replica would see the puller resign, and take the lane
+   * too. No other keeper can say whether there is such a neighbour.
+   */
+  private boolean isTooNewToRelieve(Peer other, long nowNanos) {
+    return other.rank().fitness() == Fitness.FIT
+        && context
+            .neighbourhood()
+            .mayBeUnlisted(new Peers(context.self(), List.of()), false, nowNanos);
   }
 
   private void takeOver(Peers peers) {
