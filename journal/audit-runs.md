@@ -193,3 +193,11 @@ A first run of that seed does not count. The machine lacked `xfs_io`, so parts o
 | `undisturbed` | Beside a flood of one topic, 12 publishes of another project got 429 |
 | `refused-at-once` | Two refusals took a second, 2.2 s after a home had lost its majority |
 | `staging` | Too few sockets got as far as a TLS record in one scene |
+
+## Tracing its second copies
+
+**The 11 extra events** are hidden marks. A cluster that no client had published to counted 11 from each home. So the parts that read the counters now take a first census after forming, and judge each scene against the one before. Leaving the marks out of the counters was not done: the relay reads only an entry's header, which does not tell them apart.
+
+**The 1,802, 258 and 125 are not traced, but have a likely cause.** A puller that stands still for 0.4 s is replaced, and [both replicas then counted the same events](bugs/paused-puller-admits-twice.md). That is fixed, so `enters-once` no longer excuses a takeover. The second copy itself still crosses, and `no-second-copy` will report it whenever a host stalls that long.
+
+The part `crowd` was started twice with seed 70110, on 32 cores with a load average of 120 to 150. Its replicas were seen to lose up to 70% of their time. Both times its publishers' process grew to gigabytes in the calm storms, and the run was stopped before that scene's census. Before any fault, each run logged 16 takeovers from replicas that had gone silent, which fits that cause. It must be repeated on a quiet machine.
