@@ -1,16 +1,17 @@
-# A machine that is formed alone acknowledges publishes that its region never gets
+# A machine that was formed alone acknowledged publishes that its region never got
 
-This bug is open. It is what is left of [an earlier one](stray-before-it-meets-a-neighbour.md).
+It is what was left of [an earlier bug](stray-before-it-meets-a-neighbour.md).
 
 **Found by** a model reading the fix for strays.
 
-**How it shows.** An operator runs `lantern form` on one machine, with a config file that lists only that machine, while its region cannot reach it. It acknowledges its own clients' publishes, even after a restart with the right file. They are lost when its region reaches it.
+**How it showed.** An operator ran `lantern form` on one machine, with a config file that listed only that machine, while its region could not reach it. It acknowledged its own clients' publishes, even after a restart with the right file. They were lost when its region reached it.
 
-**Cause.** It reads [the same bytes](../histories-that-look-alike.md) as a new region of one, and then as one that is about to grow.
+**Cause.** It reads [the same bytes](../histories-that-look-alike.md) as a new region of one, and then as one that is about to grow. A sole voter stood after 1.5 s, though it had heard none of the neighbours in its file.
 
-**Tried.** A lane's only voter, if its voters had never changed and its file listed others, stood for election only once it reached one of those, or they were vouched gone. The marked test then passed. It was taken back for two reasons:
+**Fix.** It stands only once it has heard one of them, or they are vouched gone.
 
-- It stops a sound home. `OtherHistoryTest#aHomeOfOneIsBelievedThroughEveryStepOfGrowingAndShrinking` failed: a region of one that restarts with the new file takes no publishes until a newcomer runs. The guide gives out the file first.
-- It mends little. The machine still acknowledges with its own file, and with the right one if it reads that without a restart. Once its neighbours reach it, the roll call stops it anyway.
+**Cost.** A sound region of one that restarts while it grows or shrinks waits for a listed neighbour, or for a mended file. An earlier try was taken back for that reason. A wait that names its cure is better than a loss, and the guide now starts the newcomers first.
 
-**Test.** `FormationTest#aMachineThatIsFormedAloneAcknowledgesNothingThatItsRegionLacks`, marked as a known bug.
+**What remains.** The machine still acknowledges while it runs on its own file, and if it reads the right one without a restart. Once its neighbours reach it, the roll call stops it.
+
+**Test.** `FormationTest#aMachineThatIsFormedAloneAcknowledgesNothingThatItsRegionLacks`.
