@@ -77,7 +77,8 @@ class ReplacedHomeTest {
   private void assertFencedInTime(List<Machine> machines) {
     world.runFor(PROMISED);
     for (var machine : machines) {
-      assertTrue(machine.process.report().notReady().startsWith("it is fenced"), machine + "");
+      String why = String.valueOf(machine.process.report().notReady());
+      assertTrue(why.startsWith("it is fenced"), machine + ": " + why);
       assertInstanceOf(Outcome.Refused.class, world.publish(machine, topic));
     }
   }
@@ -457,6 +458,8 @@ class ReplacedHomeTest {
     old.forEach(Machine::start);
     assertUndisturbedFor(PROMISED);
     assertFencedInTime(old);
+    world.isolate(fresh);
+    fresh.forEach(it -> assertFalse(isFenced(it.kill().start())));
   }
 
   @Test
