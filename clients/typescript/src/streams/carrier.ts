@@ -36,6 +36,11 @@ export class Carrier {
     return [...this.readings].some((one) => !one.isProven);
   }
 
+  /** The client has had no answer for any of its topics. */
+  get isAllNew(): boolean {
+    return [...this.readings].every((one) => !one.isAnswered);
+  }
+
   /** To close it now would waste a half-received event, or let a replay's cursor expire. */
   get isBusy(): boolean {
     return this.awaitsLarge || [...this.readings].some((one) => !one.isCaughtUp);

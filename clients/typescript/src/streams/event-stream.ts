@@ -41,7 +41,9 @@ export class EventStream {
   async #read(url: string, token: string | undefined): Promise<void> {
     const { signal } = this.#request;
     const headers = { ...bearer(token), accept: 'text/event-stream' };
-    const { status, body } = await fetch(url, { headers, signal });
+    // A refused stream's connection closes unannounced, and Node may have sent this request on it.
+    const ask = () => fetch(url, { headers, signal });
+    const { status, body } = await ask().catch(ask).catch(ask);
     if (status !== 200 || !body) throw new Error(`the event stream got the status ${status}`);
     const [reader, decoder] = [body.getReader(), new TextDecoder()];
     let partial = '';

@@ -16,6 +16,8 @@ export class Reading {
   isSuspect = false;
   /** The client has had the answer to its request. */
   isAnswered = false;
+  /** Its current stream has answered for it, so it counts against the token's limit. */
+  isAccepted = false;
   /** Its current stream has delivered all that the replica had as that began. */
   isCaughtUp = false;
   /** What a stream that carried it last said of its home. */
@@ -41,7 +43,7 @@ export class Reading {
 
   /** A new stream carries it. */
   begin(): void {
-    this.isCaughtUp = this.predatesRoundTrip = false;
+    this.isAccepted = this.isCaughtUp = this.predatesRoundTrip = false;
   }
 
   /** Follows a frame. Returns false if that only repeats an answer, on a new stream. */
@@ -55,7 +57,7 @@ export class Reading {
     if ('seq' in frame) this.cursor = `${this.#epoch}-${frame.seq}`;
     const [epoch, seq] = `${this.cursor}`.split('-');
     this.isCaughtUp = epoch === this.#epoch && Number(seq) >= this.#head;
-    this.isAnswered = this.isProven = true;
+    this.isAnswered = this.isAccepted = this.isProven = true;
     this.isSuspect = false;
     return !(wasAnswered && 'head' in frame && before === this.cursor);
   }

@@ -161,7 +161,11 @@ export class StreamSocket implements Socket {
   }
 
   #startTrial(): void {
-    const unproven = this.#uncarried();
+    // A new topic could take the place that one which was being served has left for a moment.
+    const isResuming = this.#isResuming();
+    if (!isResuming) this.#crowdedSinceMs = Number.NEGATIVE_INFINITY;
+    else for (const carrier of this.#carriers) if (carrier.isAllNew) this.#drop(carrier);
+    const unproven = this.#uncarried().filter((one) => one.isAnswered || !isResuming);
     const [first] = unproven;
     if (!first || [...this.#carriers].some((one) => one.isTrial)) return;
     const needed = grouped([...this.#readings.values()].filter((one) => one.isProven)).length;
@@ -171,6 +175,14 @@ export class StreamSocket implements Socket {
       ? [first]
       : unproven.filter((one) => !one.isSuspect && one.start === first.start);
     this.#open(grouped(alike)[0] as Reading[]);
+  }
+
+  /** Whether a topic that was being served has yet to be accepted on a new stream. */
+  #isResuming(): boolean {
+    const carried = [...this.#carriers].flatMap((one) => [...one.readings]);
+    return [...this.#uncarried(), ...carried.filter((one) => !one.isAccepted)].some(
+      (one) => one.isAnswered,
+    );
   }
 
   #uncarried(): Reading[] {
@@ -222,9 +234,10 @@ export class StreamSocket implements Socket {
       const reading = this.#readings.get(frame.topic);
       if (reading && carrier.readings.has(reading)) {
         const wasCaughtUp = reading.isCaughtUp;
-        const wasProven = reading.isProven;
+        const { isProven: wasProven, isAccepted: wasAccepted } = reading;
         if (reading.note(frame)) this.#emit('message', { data: text });
         mayBeIdle ||= (!wasCaughtUp && !carrier.isBusy) || (!wasProven && !carrier.isTrial);
+        mayBeIdle ||= !wasAccepted && [...carrier.readings].every((one) => one.isAccepted);
       }
     }
     if (mayBeIdle) this.#arrange();
@@ -260,7 +273,7 @@ export class StreamSocket implements Socket {
     );
     if (carrier.token !== this.#token) this.#drop(carrier);
     else if (frame.error === 'unauthorized') this.#end(CLOSE_UNAUTHORIZED, frame.message);
-    else if (frame.limit && !carrier.isTrial && this.#mayCrowdItself()) {
+    else if (frame.limit && readings.every((one) => one.isAnswered) && this.#mayCrowdItself()) {
       this.#drop(carrier);
       this.#isResting = true;
       this.#say({ type: 'ping' });

@@ -49,8 +49,8 @@ public interface Outlet {
     return false;
   }
 
-  /** Whether its user follows as many topics as its token allows. */
-  default boolean isAtTokensLimit() {
+  /** Whether its user follows as many topics as its token allows, and so may not add this. */
+  default boolean isAtTokensLimit(Topic topic) {
     return false;
   }
 

@@ -151,7 +151,7 @@ final class Subscriptions {
       refuse(topic, ErrorCode.BAD_REQUEST, advice);
     } else if (byTopic.size() >= Session.MAX_TOPICS) {
       refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
-    } else if (session.outlet().isAtTokensLimit()) {
+    } else if (session.outlet().isAtTokensLimit(topic)) {
       refuse(topic, ErrorCode.TOKEN_LIMIT, PAST_TOKENS_LIMIT);
     } else if (!session.outlet().tryTakeSubscription(topic)) {
       refuse(topic, ErrorCode.OVERLOADED, NO_ROOM);

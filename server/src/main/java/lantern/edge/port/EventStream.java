@@ -192,6 +192,15 @@ final class EventStream extends Subscriber {
   }
 
   @Override
+  public void giveBackSubscription(Topic topic) {
+    if (user() instanceof String user) {
+      long held = shard.admission.subscriptions.heldBy(user);
+      shard.admission.resumable.noteLeft(user, topic, held, System.nanoTime());
+    }
+    super.giveBackSubscription(topic);
+  }
+
+  @Override
   void read(Object message) {}
 
   @Override

@@ -147,10 +147,10 @@ abstract class Subscriber extends Client implements Outlet {
   }
 
   @Override
-  public boolean isAtTokensLimit() {
-    if (maxTopics == TokenLimits.UNLIMITED
-        || !(user() instanceof String user)
-        || shard.admission.subscriptions.heldBy(user) < maxTopics) {
+  public boolean isAtTokensLimit(Topic topic) {
+    if (maxTopics == TokenLimits.UNLIMITED || !(user() instanceof String user)) return false;
+    long held = shard.admission.subscriptions.heldBy(user);
+    if (held < maxTopics || shard.admission.resumable.allows(user, topic, held, System.nanoTime())) {
       return false;
     }
     shard.staleSockets.noteRefused(this, user, System.nanoTime());

@@ -47,6 +47,7 @@ public final class ClientAdmission {
   public final Allowance connections;
 
   public final Allowance subscriptions;
+  public final ResumableTopics resumable = new ResumableTopics();
 
   /** The users that their tokens' limit on topics has just refused, and when. */
   public final Map<String, Long> atTokensLimit = new ConcurrentHashMap<>();

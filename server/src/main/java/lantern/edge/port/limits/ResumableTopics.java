@@ -1,0 +1,49 @@
+package lantern.edge.port.limits;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What users' event streams followed until just now. A stream takes a new token only by opening
+ * again, and a token with a lower limit must end no subscription. So those topics may be taken up
+ * again, for as long as the user holds fewer than before. Safe on any thread.
+ */
+public final class ResumableTopics {
+  /** A client asks again for 10 s, since a proxy may be slow to pass on that a stream has closed. */
+  static final long LASTS_NANOS = SECONDS.toNanos(15);
+
+  /** Past this the oldest go, and their users are held to their tokens' limits at once. */
+  static final int MAX_ENTRIES = 4096;
+
+  /** With no topic, it stands for the user's streams together. */
+  private record Key(String user, @Nullable Topic topic) {}
+
+  private record Left(long held, long atNanos) {}
+
+  private final SequencedMap<Key, Left> left = new LinkedHashMap<>();
+
+  /**
+   * @param held all the user's subscriptions, this one included
+   */
+  public synchronized void noteLeft(String user, Topic topic, long held, long nowNanos) {
+    var all = new Key(user, null);
+    var entry = new Left(Math.max(held, heldLately(all, nowNanos)), nowNanos);
+    left.putLast(new Key(user, topic), entry);
+    left.putLast(all, entry);
+    while (left.size() > MAX_ENTRIES) left.pollFirstEntry();
+  }
+
+  /** Whether a user who holds so many subscriptions may add this one, whatever their token says. */
+  public synchronized boolean allows(String user, Topic topic, long held, long nowNanos) {
+    return held < heldLately(new Key(user, topic), nowNanos);
+  }
+
+  private long heldLately(Key key, long nowNanos) {
+    var entry = left.get(key);
+    return entry != null && nowNanos - entry.atNanos < LASTS_NANOS ? entry.held : 0;
+  }
+}
