@@ -111,7 +111,8 @@ public final class OutboxCommand implements Subcommand, Callable<Void> {
       read(file); // A missing file is reported now, and by name.
       builder.token(() -> permits.noting(read(file)));
     }
-    var relay = new OutboxPoller(new Database(database), name, builder, permits, new Pulse(noPulse));
+    var relay =
+        new OutboxPoller(new Database(database), name, builder, permits, new Pulse(noPulse));
     if (admin != null) new OutboxAdmin(relay::report).listen(admin);
     relay.run();
     return null;

@@ -150,7 +150,8 @@ abstract class Subscriber extends Client implements Outlet {
   public boolean isAtTokensLimit(Topic topic) {
     if (maxTopics == TokenLimits.UNLIMITED || !(user() instanceof String user)) return false;
     long held = shard.admission.subscriptions.heldBy(user);
-    if (held < maxTopics || shard.admission.resumable.allows(user, topic, held, System.nanoTime())) {
+    if (held < maxTopics
+        || shard.admission.resumable.allows(user, topic, held, System.nanoTime())) {
       return false;
     }
     shard.staleSockets.noteRefused(this, user, System.nanoTime());

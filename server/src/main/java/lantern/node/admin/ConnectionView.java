@@ -48,8 +48,8 @@ public record ConnectionView(
    * It was sent the events after {@code from}, through {@code cursor}. A watch is sent only some.
    *
    * @param roster it joined the topic's roster, so the cursors count rosters and not events
-   * @param behind events that it had not been sent. Null if its process was not {@code live}, or
-   *     a reset may lie among those numbers
+   * @param behind events that it had not been sent. Null if its process was not {@code live}, or a
+   *     reset may lie among those numbers
    * @param leftAt when it ended or was reset, if that was before the connection ended
    */
   public record Followed(

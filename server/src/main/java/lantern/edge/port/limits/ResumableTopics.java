@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * again, for as long as the user holds fewer than before. Safe on any thread.
  */
 public final class ResumableTopics {
-  /** A client asks again for 10 s, since a proxy may be slow to pass on that a stream has closed. */
+  /**
+   * A client asks again for 10 s, since a proxy may be slow to pass on that a stream has closed.
+   */
   static final long LASTS_NANOS = SECONDS.toNanos(15);
 
   /** Past this the oldest go, and their users are held to their tokens' limits at once. */
