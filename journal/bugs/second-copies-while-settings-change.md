@@ -4,8 +4,8 @@
 
 **How it showed.** Four seeds had a second copy, or two pullers of one lane. No subscriber got an event twice.
 
-**Cause.** Not traced.
+**Cause.** Seed 960100 was [two neighbours that got a lane together](new-lane-has-two-pullers.md), which is fixed. Seed 960170 was not traced.
 
-**Why it is open.** No fix has been tried.
+**Why it is open.** Both seeds now pass, but they also pass with that fix taken out, so later changes have only shifted their timing. It needs a new sweep.
 
 **Test.** `HeavySeedsTest.eachLaneEntersOnceWhileSettingsChange`, marked.
