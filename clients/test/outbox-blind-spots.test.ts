@@ -6,7 +6,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
 import pg from 'pg';
 import { until } from './cluster.ts';
-import { knownBug } from './marks.ts';
+import { outsideFaultModel } from './marks.ts';
 import { Gate } from './outbox-gate.ts';
 import { Rig, soon } from './outbox-rig.ts';
 
@@ -60,7 +60,7 @@ async function beginPulse(t: TestContext, connectionString: string) {
 }
 
 test('a page does not stay live with an event that misdescribes its change', {
-  ...knownBug('known-misdescribed'),
+  ...outsideFaultModel('known-misdescribed'),
 }, async (t) => {
   const { pool, soonHonest } = await openEdited(t, 'misdescribed');
   await pool.query(`with board as (
@@ -92,7 +92,7 @@ test('nor when that application has never sent a pulse', async (t) => {
 });
 
 test('nor when an idle backend stays behind too, and sends its pulse', {
-  ...knownBug('old-backend-fools-the-pulse'),
+  ...outsideFaultModel('old-backend-fools-the-pulse'),
 }, async (t) => {
   const { pool, moveAndEdit, soonHonest } = await openEdited(t, 'fooled');
   rig.recipe.withPulse(pool);

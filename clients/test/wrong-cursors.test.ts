@@ -6,7 +6,7 @@ import { Lantern, Publisher } from 'lantern-client';
 import WebSocket from 'ws';
 import { range } from '../typescript/test/fakes.ts';
 import { Cluster, until } from './cluster.ts';
-import { knownBug } from './marks.ts';
+import { outsideFaultModel } from './marks.ts';
 
 let cluster: Cluster;
 let addresses: string[];
@@ -91,7 +91,7 @@ test('a reader that follows the standard misses no event, wherever its stream is
 
 // As version 2 of the npm package `eventsource` does.
 test('nor does one that takes an id with its line', {
-  ...knownBug('eventsource-2-skips'),
+  ...outsideFaultModel('eventsource-2-skips'),
 }, async () => {
   deepEqual(await badCuts('lisbon/early', lastId), []);
 });

@@ -2,7 +2,7 @@
 
 import { deepEqual, equal, ok } from 'node:assert/strict';
 import { test } from 'node:test';
-import { knownBug } from '../../test/marks.ts';
+import { knownBug, outsideFaultModel } from '../../test/marks.ts';
 import type { Lantern, Snapshot } from '../src/index.ts';
 import { served } from './fake-replica.ts';
 import { TOPIC } from './fakes.ts';
@@ -54,7 +54,7 @@ test('no page stays live on a cached snapshot of a lost history that has no curs
 });
 
 test('nor does a page that opened after the loss, on a client of its own', {
-  ...knownBug('stale-snapshot-believed'),
+  ...outsideFaultModel('stale-snapshot-believed'),
 }, async (t) => {
   const { lantern, replica, run } = served(t, 'passed');
   const cache = { text: 'lost', seq: 5 };

@@ -1,7 +1,7 @@
 import { deepEqual, equal, notDeepEqual, ok } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import { reactive } from '@vue/reactivity';
-import { knownBug } from '../../test/marks.ts';
+import { outsideFaultModel } from '../../test/marks.ts';
 import { type LanternEvent, Publisher, type Subscription } from '../src/index.ts';
 import { FakeHome } from './fake-home.ts';
 import {
@@ -198,7 +198,7 @@ test('nor while the replica lags', async (t) => {
 });
 
 test('a cursor from the future hides no event that is published a second later', {
-  ...knownBug('future-cursor-is-reached'),
+  ...outsideFaultModel('future-cursor-is-reached'),
 }, async (t) => {
   const { socket, seen } = await oneAhead(t, LIVE, 1);
   socket.say(...range(8).map((i) => event(3 + i)));

@@ -24,7 +24,7 @@ import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import lantern.KnownBug;
+import lantern.OutsideFaultModel;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config.KeyFile;
 import lantern.base.config.ConfigException;
@@ -194,7 +194,7 @@ class TlsTest {
    */
   @Test
   @EnabledIfSystemProperty(named = "mayFork", matches = "true", disabledReason = "it forks the JVM")
-  @KnownBug("revert-repeats-tls-nonces")
+  @OutsideFaultModel("revert-repeats-tls-nonces")
   void aSenderThatGoesBackToASnapshotOfItsMemoryUsesNoKeystreamTwice() throws Exception {
     SslHandler sender = peer(ours, "lisbon-1").dialling(ALLOCATOR);
     assertTrue(handshake(sender, peer(ours, "lisbon-2").accepting(ALLOCATOR)));

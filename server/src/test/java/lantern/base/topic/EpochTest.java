@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import lantern.KnownBug;
+import lantern.OutsideFaultModel;
 import org.junit.jupiter.api.Test;
 
 class EpochTest {
@@ -27,7 +27,7 @@ class EpochTest {
   }
 
   @Test
-  @KnownBug("old-epoch-takes-other-topics-cursor")
+  @OutsideFaultModel("old-epoch-takes-other-topics-cursor")
   void butOnlyOnTheirOwnTopic() {
     assertNotEquals(UNDATED, UNDATED.renamedFor(ONE).renamedFor(TWO));
   }

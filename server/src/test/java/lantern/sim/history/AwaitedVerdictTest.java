@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.KnownBug;
+import lantern.OutsideFaultModel;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.Frame;
 import lantern.sim.Machine;
@@ -52,7 +52,7 @@ class AwaitedVerdictTest {
   }
 
   @Test
-  @KnownBug("witness-skips-before-its-verdict")
+  @OutsideFaultModel("witness-skips-before-its-verdict")
   void norIsItSentAnEventOfTheOtherHistory() {
     loseAnEventThatItSaw();
     long delivered = world.counts.get("events delivered");

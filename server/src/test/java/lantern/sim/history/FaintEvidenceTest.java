@@ -10,7 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import lantern.KnownBug;
+import lantern.OutsideFaultModel;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
@@ -251,7 +251,7 @@ class FaintEvidenceTest {
 
   /** Its key is one that the snapshots never had, as a forger's would be. */
   @Test
-  @KnownBug("seals-miss-some-rollbacks")
+  @OutsideFaultModel("seals-miss-some-rollbacks")
   void orOnlyAfterARebuild() {
     begin(3);
     var snapshots = snapshots();
@@ -360,7 +360,7 @@ class FaintEvidenceTest {
   }
 
   @Test
-  @KnownBug("reverted-replica-gives-numbers-again")
+  @OutsideFaultModel("reverted-replica-gives-numbers-again")
   void oneReplicaThatIsRevertedWithItsMemoryGivesNoNumberTwice() {
     begin(3);
     var reverted = home.getFirst();

@@ -14,7 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import lantern.KnownBug;
+import lantern.OutsideFaultModel;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.topic.Cursor;
@@ -320,7 +320,7 @@ class FormationTest {
   }
 
   @Test
-  @KnownBug("old-image-loses-publishes")
+  @OutsideFaultModel("old-image-loses-publishes")
   void anImageThatNoRollCallReachesAcknowledgesNothing() {
     var image = growAndPowerOff();
     world.isolate(List.of(first));

@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
-import lantern.KnownBug;
+import lantern.OutsideFaultModel;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
 import lantern.sim.Machine;
@@ -58,7 +58,7 @@ class OutnumberedTest {
   }
 
   @Test
-  @KnownBug("drill-folders-take-publishes")
+  @OutsideFaultModel("drill-folders-take-publishes")
   void theTwoTakeNoPublishesOnceTheyHaveHeardIt() {
     putOn(drillAndGoOn().drilled, mistaken);
     home.forEach(Machine::start);
@@ -71,7 +71,7 @@ class OutnumberedTest {
 
   /** They then hold just what they would after a real restore. */
   @Test
-  @KnownBug("drill-folders-take-publishes")
+  @OutsideFaultModel("drill-folders-take-publishes")
   void norBeforeThat() {
     putOn(drillAndGoOn().drilled, mistaken);
 
@@ -81,7 +81,7 @@ class OutnumberedTest {
   }
 
   @Test
-  @KnownBug("drill-folders-take-publishes")
+  @OutsideFaultModel("drill-folders-take-publishes")
   void theThirdKeepsItsEventsThoughItsFolderWasCopied() {
     var folders = drillAndGoOn();
     var lane = world.topics.getFirst().lane(world.topology);

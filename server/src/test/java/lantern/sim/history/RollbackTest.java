@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import lantern.KnownBug;
+import lantern.OutsideFaultModel;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
@@ -55,7 +56,7 @@ class RollbackTest {
 
   /** The home reads what it would after a power cut. {@link SealTest} has the witnesses. */
   @Test
-  @KnownBug("known-1-rollback-unseen")
+  @OutsideFaultModel("known-1-rollback-unseen")
   void norAfterEveryDiskGoesBackToABlockSnapshotWithNoWitness() {
     assertNoCursorIsGivenTwice(Machine::restoreBlocks);
   }

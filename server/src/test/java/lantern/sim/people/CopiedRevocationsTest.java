@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import lantern.KnownBug;
+import lantern.OutsideFaultModel;
 import lantern.base.cluster.Residency;
 import lantern.base.identity.TokenId;
 import lantern.base.revoked.Register;
@@ -160,7 +161,7 @@ class CopiedRevocationsTest {
   }
 
   @Test
-  @KnownBug("rebuilt-homes-inherit-a-rollback")
+  @OutsideFaultModel("rebuilt-homes-inherit-a-rollback")
   void homesThatAreRebuiltBeforeAnyRollbackIsNoticedVoidOlderTokens() {
     loseARevocationEverywhere();
     rebuildInTurn();

@@ -16,7 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import lantern.KnownBug;
+import lantern.OutsideFaultModel;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Entry;
@@ -66,7 +66,7 @@ class RollbackGuardTest {
 
   /** As when the power fails before it is synced, so that only a witness can tell. */
   @Test
-  @KnownBug("known-1-rollback-unseen")
+  @OutsideFaultModel("known-1-rollback-unseen")
   void aDiskThatWentBackIsSuspectThoughItsRollbackGuardStoppedAtTheSnapshot() throws IOException {
     goBack();
     Files.write(rollbackGuard, rollbackGuardAtSnapshot);
