@@ -1,6 +1,7 @@
 # shellcheck shell=bash
 # Runs named stages, alone or side by side, and sums up how each ended.
 
+set -o pipefail
 stage_logs=$(mktemp -d)
 trap 'rm -r "$stage_logs"' EXIT
 exec 3>&1

@@ -15,7 +15,7 @@ import lantern.base.topic.Topic;
 import lantern.edge.delivery.StoredTopics;
 import org.junit.jupiter.api.Test;
 
-/** Rooms that have emptied, and wait for their last rosters to be written. */
+/** When rosters are written, and what rooms that have emptied hold until then. */
 final class LaneRoomsTest {
   private static final int MEMORY_BYTES = 100_000;
   private static final Outcome ONE_TAKEN = new Outcome.Stored(new Cursor(Epoch.NONE, 1), false);
@@ -66,10 +66,42 @@ final class LaneRoomsTest {
     assertEquals(0, memory.used());
   }
 
+  @Test
+  void aNewLeaderWritesNoRosterUntilEverySenderHasHadTimeToSpeak() {
+    tell("acme/room", 1);
+    turnThrough(0, 4);
+    assertEquals(0, written);
+    turnThrough(5, 6);
+    assertEquals(1, written);
+  }
+
+  @Test
+  void aRosterThatHasNotChangedIsWrittenAgainOnlyForAMemberWhoLacksIt() {
+    tell("acme/room", 1);
+    turnThrough(0, 6);
+    tell("acme/room", 1, false, 6);
+    turnThrough(7, 8);
+    assertEquals(1, written);
+
+    tell("acme/room", 1, true, 8);
+    turnThrough(9, 10);
+    assertEquals(2, written);
+  }
+
+  private void turnThrough(int firstSecond, int lastSecond) {
+    for (int second = firstSecond; second <= lastSecond; second++)
+      rooms.turn(SECONDS.toNanos(second));
+  }
+
   private Outcome tell(String room, int count) {
+    return tell(room, count, false, 0);
+  }
+
+  private Outcome tell(String room, int count, boolean lacksRoster, int second) {
     var part =
-        new MemberNote.Part(Topic.parse("lisbon/" + room).orElseThrow(), count, List.of(), false);
+        new MemberNote.Part(
+            Topic.parse("lisbon/" + room).orElseThrow(), count, List.of(), lacksRoster);
     notes++;
-    return rooms.take(new MemberNote(1, notes, notes - 1, List.of(part)), 0);
+    return rooms.take(new MemberNote(1, notes, notes - 1, List.of(part)), SECONDS.toNanos(second));
   }
 }

@@ -47,7 +47,11 @@ class StrayTest {
 
   /** The judge knows of one history at a time, so these tests check the outcome themselves. */
   private void create(Settings settings) {
-    world = new World(settings.withLanes(1), 1);
+    create(settings, 1);
+  }
+
+  private void create(Settings settings, long seed) {
+    world = new World(settings.withLanes(1), seed);
     world.judge.historyIsLost = true;
     home = world.in(0);
     stray = home.getFirst();
@@ -95,6 +99,29 @@ class StrayTest {
     var far = world.settle().machines.getLast();
     var board = world.topicsOf(world.topology.lanes().getLast()).getLast();
     var viewer = world.view(List.of(board), rest);
+    runAloneAndMeetTheLeader();
+    var heal = world.runFor(ofSeconds(5)).cutOneWay(List.of(far), rest);
+
+    assertHoldOutlastsRetention(world, board, heal, viewer);
+  }
+
+  @Test
+  void norDoesItGoOnPullingBesideItsRegion() {
+    // One that takes itself for a majority pulls in only about half of all worlds.
+    for (long seed = 1; seed <= 8; seed++) {
+      create(Settings.of(3, 1), seed);
+      try (var _ = world.settle()) {
+        runAloneAndMeetTheLeader();
+
+        world.runFor(ofSeconds(5)).cut(List.of(stray), rest);
+        world.runFor(ofSeconds(10));
+
+        assertEquals(List.of(), stray.process.report().relay().feeds(), "seed " + seed);
+      }
+    }
+  }
+
+  private void runAloneAndMeetTheLeader() {
     stray.wipe().listing(List.of(stray));
     var leaders = world.runFor(ofSeconds(3)).leaders(topic.lane(world.topology));
     // The judge allows a region a second puller only beside a fault that it knows of.
@@ -103,9 +130,6 @@ class StrayTest {
     store(stray.start());
     world.runFor(ofSeconds(5));
     meet.run();
-    var heal = world.runFor(ofSeconds(5)).cutOneWay(List.of(far), rest);
-
-    assertHoldOutlastsRetention(world, board, heal, viewer);
   }
 
   /** The board's home is the last machine, which is cut off from the viewer until it is healed. */

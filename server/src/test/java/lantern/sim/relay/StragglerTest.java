@@ -15,7 +15,13 @@ class StragglerTest {
   /** What left in that moment is the last to arrive before the link goes quiet. */
   @Test
   void aSourceIsGivenAsLongAsItsLastDatagramTook() {
-    var feeds = new Feeds(Settings.of(1, 1, 1).withLanes(1), LISBON, VIRGINIA, OREGON).load(40_000);
+    // A source that is given too little time shows in only about two worlds in three.
+    for (long seed = 1; seed <= 6; seed++) assertStragglersAreAwaited(seed);
+  }
+
+  private static void assertStragglersAreAwaited(long seed) {
+    var settings = Settings.of(1, 1, 1).withLanes(1);
+    var feeds = Feeds.settled(settings, seed, LISBON, VIRGINIA, OREGON).load(40_000);
     try (var world = feeds.world) {
       delay(feeds, 1000, 150);
       delay(feeds, 0, 950);
