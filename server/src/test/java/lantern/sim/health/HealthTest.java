@@ -41,9 +41,12 @@ public class HealthTest {
 
     first.syncNanos = ofSeconds(4).toNanos();
 
-    assertBelow(450, feeds.worstLagMillis(others, 5)); // The next test has the aim.
+    // Its first fsync takes 2 to 6 s, and it is not ready until 2 s after that.
+    for (int second = 1; second <= 5; second++) {
+      assertBelow(450, feeds.worstLagMillis(others, 1)); // The next test has the aim.
+      if (second == 2 || second == 3) assertNotNull(first.process.report().notReady());
+    }
     assertEquals(0, duties(first));
-    assertNotNull(first.process.report().notReady());
 
     first.syncNanos = usualNanos;
 
