@@ -23,12 +23,12 @@ With the linters and the release check, that is about 550, or 17 minutes of 32 c
 | Step | Its own gain |
 |---|---|
 | Script 19 of the 31 mutants that hunted | Eleven had no catch after 98 to 232 s of processor time each, and were stopped there. Eight took 38 to 142 s. Each now takes under 5 s. That saves at least 45 core-minutes, and the long hunt |
-| Name the method for 36 mutants whose class took over 6 s | From 495 s to about 210 |
+| Name the method for 36 mutants whose class took over 6 s | From 495 s to about 230 |
 | Mutants beside the seeds | No processor time. They fill the pauses of the seeds' collector, and no longer come last. Not timed |
 | Eight cluster files at once where there were five, longest first | By arithmetic, that stage takes five eighths as long. Not timed |
 | Marked tests apart | The 63 marked scenarios took 175 s on 3 cores, and the 21 other Java ones 18 s. Four on real clusters took 21 to 32 s each |
 
-- **Twelve mutants still hunt.** Seed 1 or 2 catches each, in 14 to 65 s. They show that random worlds and their judges still have teeth. For the 19 others that is no longer shown: 12 are caught in a scripted world, and 7 by a unit or model test.
+- **Twelve mutants still hunt.** Seed 1 or 2 catches each, in 14 to 65 s. They show that random worlds and their judges still have teeth. For the 19 others that is no longer shown: 13 are caught in a scripted world, and 6 by a unit or model test.
 - **Mutants on real clocks run apart,** one at a time and at the usual priority, since a starved test's timeout would pass for a catch. All 77 take 100 s.
 - **Seeds and simulated mutants run under `SCHED_IDLE`,** and scenarios at nice 19. So the stage with the longest single tests ends first, and the one with the smallest pieces ends last.
 - **The Java tests keep five JVMs.** They are not the longest stage, and more load would only risk tests on real clocks.
