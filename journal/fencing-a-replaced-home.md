@@ -47,8 +47,11 @@ The plan was for a rebooted voter to ask the other regions first. A recovery mos
 - The offer to take a copy back was at first a flag. A replica that had missed a second replacement then offered it to the very home that it had found. Random seeds caught that. The offer now names the tenure, and counts only if that has not ended.
 - A restored folder at first forgot what it had found, as well as what was replaced. A region that was restored, and away during the order, could then never fence. Only the second list can do harm.
 - A new home at first refused old machines only once another region had taken it up. It knows its predecessors sooner.
+- A gateway that had moved to the new home went back to a spare link, which still led to an old machine that was cut off. Random seeds caught that too. It now drops its spares when it crosses epochs.
 - An old machine that is given the new file before the order is no old machine. The empty new ones copy its folder, and the order does nothing. The simulator gives that file only after the home has formed.
 
 ## What it does not end
+
+An old home that no region remembers. One seed emptied each of the other region's disks in turn during the outage, and had that region down during the order. Its copies still showed the old home. Going by those would let a replica with an empty folder and a stale file fence a sound home, so that was left.
 
 `old-image-loses-publishes`. The image has its region's own tenure, and differs only in its voters. Another region could tell it that more voters are working, but it would say the same to a home that was restored from before it grew.

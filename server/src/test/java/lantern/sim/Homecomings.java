@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import lantern.replication.fence.Sighting;
 
 /**
  * Loses a home and replaces it, once or twice, beside the nemesis's faults. Its old machines come
@@ -42,13 +43,22 @@ final class Homecomings {
     }
   }
 
-  /** Whole regions have lost their disks since, and with them all that could fence it. */
+  /** Every disk that knew its home has been lost since, so nothing is left to fence it. */
   private boolean isForgotten(Machine old) {
     long tenure = old.process.replica.fence().shownTenure();
+    var memories =
+        world.machines.stream()
+            .filter(Machine::isUp)
+            .map(it -> it.process.replica.fence().toKeep())
+            .toList();
+    if (old.process.isFenced() || memories.stream().anyMatch(it -> names(it.replaced(), tenure)))
+      return false;
     return homesLost() > homesLostAtFirst
-        && !old.process.isFenced()
-        && world.machines.stream()
-            .noneMatch(it -> it.isUp() && it.process.replica.fence().isReplaced(tenure));
+        || memories.stream().noneMatch(it -> names(it.found(), tenure));
+  }
+
+  private static boolean names(List<Sighting> sightings, long tenure) {
+    return sightings.stream().anyMatch(it -> it.tenure() == tenure);
   }
 
   private long homesLost() {
@@ -94,6 +104,8 @@ final class Homecomings {
 
   /** Any sooner, the new machines would copy its folder, and the order would do nothing. */
   private void giveNewFile(Machine old, Replacement replacement) {
+    // With an empty folder it would be a second new machine of that id, and no old one.
+    if (!old.hasCommittedItsHome()) return;
     if (replacement.fresh.equals(world.in(replacement.home)) && replacement.hasFormed())
       old.takeNewFile();
   }

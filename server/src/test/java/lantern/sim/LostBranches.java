@@ -15,7 +15,7 @@ final class LostBranches {
   /** Call it when a machine has gone back to a snapshot. It looks until the replica has joined. */
   static void emptyOnceNamed(Machine machine) {
     var world = machine.world;
-    if (!machine.diskIsBad) return;
+    if (!machine.diskIsBad || machine.isOld) return;
     var lanes = world.topology.lanes(machine.region);
     if (machine.isUp() && lanes.stream().anyMatch(lane -> isNamedAStray(machine, lane))) {
       world.trace(machine + " is emptied, as it advises");

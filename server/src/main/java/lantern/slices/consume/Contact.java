@@ -92,6 +92,10 @@ final class Contact {
     return hasPassed && servesShare && (!share.hasOwnHome() || takesClients()) && link.isUp();
   }
 
+  boolean isInEpochOf(Contact other) {
+    return status.electorate().epoch().equals(other.status.electorate().epoch());
+  }
+
   boolean takesClients() {
     return status.fitness() != Fitness.NOT_READY && status.fitness() != Fitness.FENCED;
   }

@@ -20,6 +20,7 @@ import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.replication.fence.FenceMemory;
 import lantern.replication.fence.OldMachine;
+import lantern.sim.GatewayHost;
 import lantern.sim.Host;
 import lantern.sim.Machine;
 import lantern.sim.Replacement;
@@ -249,6 +250,34 @@ class ReplacedHomeTest {
     gateway.takeNewFile();
     world.settle();
     assertEquals(1, viewer.resets.size());
+  }
+
+  @Test
+  void aGatewayThatHasMovedToTheNewHomeKeepsNoOldSpare() {
+    create(3, 1);
+    var gateway = world.addGateway(home);
+    world.settle().runFor(ofSeconds(10)).isolate(old);
+    var replacement = new Replacement(world, home, true);
+    far.forEach(Machine::takeNewFile);
+    replacement.form();
+    var epoch = store(far.getFirst()).epoch();
+    gateway.takeNewFile();
+    ((Machine) usedBy(gateway)).kill();
+    world.runUntil("it has moved", () -> replacement.fresh.contains(usedBy(gateway)));
+
+    replacement.fresh.forEach(Machine::kill);
+    world.runFor(ofSeconds(2));
+
+    assertInstanceOf(Outcome.Refused.class, world.publish(gateway, topic));
+    replacement.fresh.forEach(Machine::start);
+    assertEquals(epoch, store(gateway).epoch());
+  }
+
+  /** By its link, since an old machine and a new one share each id. */
+  private static Host usedBy(GatewayHost gateway) {
+    var id = gateway.report().replica().orElse(null);
+    var ends = gateway.running().ends.stream().filter(it -> it.remote.id.equals(id));
+    return ends.map(it -> it.remote).findFirst().orElse(gateway);
   }
 
   @Test
