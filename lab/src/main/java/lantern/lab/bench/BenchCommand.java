@@ -59,7 +59,8 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
           "-XX:+UseCompactObjectHeaders",
           "-XX:+IgnoreUnrecognizedVMOptions",
           "-XX:+UseTransparentHugePages",
-          "-XX:+AlwaysPreTouch",
+          // The heap grows only when it is full, since new memory is slow on a virtual machine.
+          "-XX:GCTimeRatio=1",
           "-XX:ActiveProcessorCount=4",
           "-XX:+PerfDisableSharedMem",
           "-XX:+ExitOnOutOfMemoryError",

@@ -8,6 +8,7 @@ import static lantern.lab.bench.wire.TlsCrypto.RECORD_MAX_BYTES;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -107,16 +108,16 @@ public final class OpenTls extends Splitter {
 
   private byte[] seal(byte[] before, int type, byte[] bytes) {
     int records = Math.ceilDiv(bytes.length, RECORD_MAX_BYTES);
-    var out = ByteBuffer.allocate(before.length + bytes.length + records * OVERHEAD_BYTES);
-    out.put(before);
+    byte[] out = Arrays.copyOf(before, before.length + bytes.length + records * OVERHEAD_BYTES);
+    int filled = before.length;
     try {
       for (int at = 0; at < bytes.length; at += RECORD_MAX_BYTES) {
         int end = Math.min(bytes.length, at + RECORD_MAX_BYTES);
-        Objects.requireNonNull(outgoing).seal(type, bytes, at, end, out);
+        filled = Objects.requireNonNull(outgoing).seal(type, bytes, at, end, out, filled);
       }
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("keys that were derived cannot seal", e);
     }
-    return out.array();
+    return out;
   }
 }

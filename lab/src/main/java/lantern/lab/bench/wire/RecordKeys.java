@@ -44,15 +44,15 @@ final class RecordKeys {
         .doFinal(bytes, from + HEADER_BYTES, to - from - HEADER_BYTES, crypto.plain);
   }
 
-  /** Adds one record to the buffer. */
-  void seal(int type, byte[] bytes, int from, int to, ByteBuffer out)
+  /** Puts one record into {@code out}, and returns where it ends. */
+  int seal(int type, byte[] bytes, int from, int to, byte[] out, int at)
       throws GeneralSecurityException {
-    int at = out.position();
     int length = to - from + 1;
-    out.put((byte) APPLICATION_DATA).putChar((char) 0x0303).putChar((char) (length + TAG_BYTES));
-    out.put(bytes, from, to - from).put((byte) type).position(out.position() + TAG_BYTES);
-    next(Cipher.ENCRYPT_MODE, out.array(), at)
-        .doFinal(out.array(), at + HEADER_BYTES, length, out.array(), at + HEADER_BYTES);
+    var record = ByteBuffer.wrap(out).position(at).put((byte) APPLICATION_DATA);
+    record.putChar((char) 0x0303).putChar((char) (length + TAG_BYTES));
+    record.put(bytes, from, to - from).put((byte) type);
+    int start = at + HEADER_BYTES;
+    return start + next(Cipher.ENCRYPT_MODE, out, at).doFinal(out, start, length, out, start);
   }
 
   private Cipher next(int mode, byte[] bytes, int headerAt) throws GeneralSecurityException {

@@ -8,7 +8,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -31,8 +30,8 @@ public final class TestCertificate {
       new GeneralName(GeneralName.dNSName, "localhost"),
       new GeneralName(GeneralName.iPAddress, "127.0.0.1")
     };
-    var from = Date.from(Instant.now().minus(Duration.ofDays(1)));
-    var to = Date.from(Instant.now().plus(Duration.ofDays(1)));
+    var from = Date.from(Instant.EPOCH);
+    var to = Date.from(Instant.parse("2200-01-01T00:00:00Z"));
     try {
       KEYS = KeyPairGenerator.getInstance("EC").generateKeyPair();
       var signed =
