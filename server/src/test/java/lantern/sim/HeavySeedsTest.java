@@ -1,14 +1,9 @@
 package lantern.sim;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
-
 import java.util.List;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.api.function.Executable;
 
 /** Whole worlds that have failed, and that take too long for CI. */
 @EnabledIfSystemProperty(
@@ -41,16 +36,6 @@ class HeavySeedsTest {
   @KnownBug("spike-outlasts-its-cause")
   void aHomeRefusesPromptlyInASpikeAndIsWellSoonAfterIt() {
     for (long seed = 1; seed <= 40; seed++) Spike.run(seed);
-  }
-
-  @Test
-  @KnownBug("second-copies-while-settings-change")
-  void eachLaneEntersOnceWhileSettingsChange() {
-    assertAll(amendments(960100, 960170));
-  }
-
-  private static Stream<Executable> amendments(long... seeds) {
-    return LongStream.of(seeds).mapToObj(seed -> () -> Amendments.run(seed));
   }
 
   @Test

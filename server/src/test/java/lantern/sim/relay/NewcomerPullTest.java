@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import lantern.KnownBug;
 import lantern.replication.relay.Inspection;
 import lantern.sim.ConfigFiles;
 import lantern.sim.Machine;
@@ -54,6 +55,16 @@ class NewcomerPullTest {
 
   @Test
   void itRelievesNoPullerWhileOneNeighbourLacksTheFile() {
+    assertOnePullerWhileANeighbourLacksTheFile(10);
+  }
+
+  @Test
+  @KnownBug("second-copies-while-settings-change")
+  void howeverLongThatLasts() {
+    assertOnePullerWhileANeighbourLacksTheFile(30);
+  }
+
+  private static void assertOnePullerWhileANeighbourLacksTheFile(int seconds) {
     for (int late = 1; late <= 3; late++) {
       try (var grown = new World(Settings.of(1, 4).withLanes(8), 1)) {
         var files = new ConfigFiles(grown);
@@ -66,7 +77,8 @@ class NewcomerPullTest {
 
         files.start(grown.machines.getLast(), whole);
 
-        for (int step = 0; step < 1000; step++) assertOnePuller(grown.runFor(ofMillis(10)));
+        for (int step = 0; step < 100 * seconds; step++)
+          assertOnePuller(grown.runFor(ofMillis(10)));
       }
     }
   }
