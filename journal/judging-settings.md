@@ -25,13 +25,14 @@ Each log is still held against the orders, and each frame and copy against the l
 | `settings`, once [any recalled bar binds](bugs/restore-applies-a-pending-widening.md) | 30 from 1, and 200 from 8400001 | 8400007, 8400110 and 8400138 |
 | `residency`, the same | 60 from 8410001 | None |
 | `configs`, the same | 30 from 8420001 | [Two, from one fault](bugs/newcomer-relieves-a-puller-unseen.md) |
-| `settings`, on a later build | An unfinished sweep from 960001 | 960053 |
+| `settings`, on a later build | An unfinished sweep from 960001 | 960053, 960094 and 960110, all with a removed home still on a disk |
+| `settings`, `residency` and `configs`, later still | 30, 30 and 10, from 1 | None |
 
-So about one seed of `settings` in 100 still stops on a judge, or on the world's stand-in for a folder. The judges were not changed further, since each excuse needs a second reader.
+So one or two seeds of `settings` in 100 still stop on a judge, or on the world's stand-in for a folder. The judges were not changed further, since each excuse needs a second reader.
 
 | Seed | What happened |
 |---|---|
 | 8400007 | A lost record borrowed one that lacked a new region. That led to [a real fault](bugs/borrowed-record-erases-a-copy.md), but the judges object to the record itself |
 | 8400110 | A lost record borrowed another region's list 2.14 s after the log had narrowed it. A lender that is cut off can be any age, so no bound on the delay will do |
 | 8400138 | A replica was emptied, assumed a wide file, and then lost its record. The world told it that its folder had a log of each home that it had assumed. The server looks for segments |
-| 960053 | A restored replica carried out a removal as it started. It then waits 4 minutes before it erases that home, and the judge waits 40 s |
+| 960053 | A restored replica carried out a removal as it started. It then waits 4 minutes before it erases that home, and the judge waits 40 s. The other two were not traced as far. Why the earlier 480 seeds had no such case is not known |
