@@ -33,7 +33,7 @@ const rows = hosts.map(({ id, stoppedSeconds }, i) => ({
   id,
   lost: stoppedSeconds / noise.seconds,
   cores: cores(i, 'noise', 'after'),
-  p99Ms: noise.replicas[`large/${id}`]?.deliveryP99Ms ?? 0,
+  p99Ms: noise.replicas[`large/${id}`]?.worstFiveSecondsP99Ms ?? 0,
   viewers: noise.replicas[`large/${id}`]?.viewers ?? 0,
   leads: ['noise', 'after'].map((phase) => samples[phase][i].metrics.lanes_led),
   sentAway: rise(i, /^refusals_total.limit="(behind|uneven)/),
@@ -42,7 +42,7 @@ const rows = hosts.map(({ id, stoppedSeconds }, i) => ({
 }));
 for (const row of rows) {
   console.log(
-    `${row.id.padEnd(8)} lost ${row.lost.toFixed(2)}, used ${row.cores.toFixed(2)}, p99 ${inSeconds(row.p99Ms)},`,
+    `${row.id.padEnd(8)} lost ${row.lost.toFixed(2)}, used ${row.cores.toFixed(2)}, worst 5 s ${inSeconds(row.p99Ms)},`,
     `${row.viewers} viewers, leads ${row.leads.join('>')}${row.wasSick ? ', sick' : ''}`,
   );
 }
@@ -56,7 +56,7 @@ const lateSeconds =
 const calmCores = () => median(hosts.map((_, i) => cores(i, 'calm', 'noise'))).toFixed(2);
 const figures = [
   `worst 5 s ${inSeconds(noise.worstFiveSecondsP99Ms)}`,
-  well.length > 0 && `worst well host ${inSeconds(Math.max(...well.map((row) => row.p99Ms)))}`,
+  well.length > 0 && `on a well host ${inSeconds(Math.max(...well.map((row) => row.p99Ms)))}`,
   `ack p99 ${inSeconds(noise.times.ACK.p99Ms)}`,
   `${counted('REFUSED', 'UNSENT')} refused`,
   `${counted('DROPPED')} dropped`,
