@@ -136,8 +136,8 @@ export const answers = (url: string) =>
   );
 
 /** The limit only turns a hang into a failure: no test here is about speed. */
-export async function until(what: string, holds: () => unknown, limitMs = 60_000): Promise<void> {
-  const deadlineMs = Date.now() + limitMs;
+export async function until(what: string, holds: () => unknown): Promise<void> {
+  const deadlineMs = Date.now() + 60_000;
   while (!(await holds())) {
     if (Date.now() > deadlineMs) throw new Error(`gave up waiting until ${what}`);
     await sleep(50);

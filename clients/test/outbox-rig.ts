@@ -37,11 +37,10 @@ type Examples = any;
 /** As `until`, where the time matters. */
 export function soon(what: string, holds: () => unknown, limitMs = 15_000): Promise<void> {
   const deadlineMs = Date.now() + limitMs;
-  const holdsInTime = () => {
+  return until(what, () => {
     if (Date.now() > deadlineMs) throw new Error(`gave up waiting until ${what}`);
     return holds();
-  };
-  return until(what, holdsInTime, limitMs);
+  });
 }
 
 /**
