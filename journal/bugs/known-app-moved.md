@@ -18,6 +18,8 @@
 
 **Fix, for an application with no pulse.** Up to 0.7.0 the first pulse turned the check on, so the default was unsafe. Now no pulse counts as a stopped pulse: pages say `lagging`, events flow, and the relay names the cure. `--no-pulse` waives it. The waiver is a flag, and no longer a row's absence, since a restore can remove a row. The price is an upgrade step, and up to 8 s of `lagging` when the very first relay starts, because the backend's call fails until that relay has made the function.
 
+**What that uncovered.** A dump of `public` alone brings back `lantern_pulse` with its old owner, and a relay of another role then makes a table that this owner may not write. Every pulse failed, which used to leave the check off and now kept pages `lagging`. The relay now grants that owner the table, if it may update `boards`. The failure was first taken for a test's limit that was too short; with twice the limit it failed again. The last test in `outbox-moves.test.ts` covers it.
+
 **Tests.** The two on a move in `outbox-blind-spots.test.ts`, and those on the pulse in `outbox-recipe.test.ts`.
 
 ## Why nothing can do without the pulse

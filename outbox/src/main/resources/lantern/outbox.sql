@@ -240,6 +240,13 @@ begin
         grant execute on function %1$s.lantern_pulse to public$$,
         (select pronamespace::regnamespace from pg_proc where oid = to_regproc('lantern_tables')), body);
     end if;
+    -- A restore may bring the function of one relay's role, and leave its table for another to make.
+    for missing in select proowner::regrole as owner from pg_proc
+      where oid = to_regproc('lantern_pulse') and not has_table_privilege(proowner, 'lantern_generations', 'insert')
+        and has_any_column_privilege(proowner, 'boards', 'update')
+    loop
+      execute format('grant insert, update on lantern_generations to %s', missing.owner);
+    end loop;
   end;
 
   for missing in select * from lantern_tables() where version is null loop
