@@ -6,6 +6,9 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Consensus and recovery
 
+- [The fault model, read again](the-fault-model.md)
+- [Fencing a replaced home](fencing-a-replaced-home.md)
+- [Refusing tokens that have a name and no date](undated-tokens.md)
 - [Forming on an order](forming-on-an-order.md)
 - [Settings in the log](settings-in-the-log.md)
 - [Mutants that survived](mutants-that-survived.md)
@@ -113,6 +116,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Clients and the outbox
 
+- [Pages that are cut off](pages-that-are-cut-off.md)
 - [A topic has an owner](topic-owners.md)
 - [The application's part: a pulse and a checksum](pulse-and-checksum.md)
 - [Requests that arrive late](requests-that-arrive-late.md)
@@ -128,6 +132,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Operating
 
+- [Level 3 as the oldest](oldest-level.md)
 - [A feature level that rises by itself](feature-level.md)
 - [One plan for the heap](one-heap-plan.md)
 - [Changing and watching a running cluster](operating.md)
@@ -144,6 +149,11 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Testing and measuring
 
+- [A benchmark of slow hosts](a-benchmark-of-slow-hosts.md)
+- [A scene in which work costs time](a-scene-where-work-costs-time.md)
+- [A cheaper generator](a-cheaper-generator.md)
+- [CI side by side](ci-side-by-side.md)
+- [Judging settings](judging-settings.md)
 - [A quick loop, and scenarios that rested on one seed](a-quick-loop.md)
 - [The generator's own delay](the-generators-own-delay.md)
 - [Testing the mended answers](testing-the-mended-answers.md)
@@ -185,5 +195,6 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Sources
 
+- [Where the server and its dependencies disagreed](dependencies.md)
 - [Assumptions, checked against their sources](assumptions.md)
 - [What we take from other retained streams](retained-streams.md)
