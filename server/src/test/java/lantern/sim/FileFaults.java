@@ -31,14 +31,15 @@ final class FileFaults {
   /** Starts the machines that a failed read has kept down. */
   void finish() {
     active = false;
-    world.machines.forEach(machine -> machine.disk.volume.readError = _ -> null);
+    world.everyMachine().forEach(machine -> machine.disk.volume.readError = _ -> null);
     world.machines.forEach(Nemesis::startAsAdvised);
   }
 
   /** It ends before a replica could take the error for a lasting one. */
   private void failReads() {
     var region = world.in(world.any(world.topology.regions()));
-    var victims = world.any(List.of(world.machines, region, List.of(world.any(region))));
+    var victims =
+        world.any(List.of(List.copyOf(world.machines), region, List.of(world.any(region))));
     String kind = world.any(KINDS);
     double rate = world.any(List.of(0.02, 0.3, 1.0));
     boolean isDenied = world.random.nextBoolean();
@@ -79,7 +80,8 @@ final class FileFaults {
     var victim = world.any(world.machines);
     var region = world.in(victim.region);
     long bad = region.stream().filter(it -> it.mayBeSuspect() || it.equals(victim)).count();
-    if (world.settings.changesVoters() || 2 * bad >= region.size() || backups.isEmpty()) return;
+    if (world.settings.changesVoters() || 2 * bad >= region.size()) return;
+    if (!backups.containsKey(victim)) return;
     var backup = world.any(backups.get(victim));
     var own = victim.kill().snapshot();
     boolean isOver = world.random.nextBoolean();
