@@ -13,3 +13,15 @@
 **Test.** `StrayTest#norDoesWhatItReceivesEndItsRegionsHold`.
 
 **Cost.** None beyond the roll call's.
+
+## When the home hears nobody else
+
+**How it showed.** The same machine, after its roll call, while the sound replicas and the other home could not hear each other at all. Their viewer was reset with `EXPIRED`, 35 s into a `max_hold` of 30 minutes. Release 0.7.0 does this too.
+
+**Cause.** With no rival's report, the home takes any side for the one that is fed.
+
+**Fix.** A machine that has had the roll call reports no position past 1 (`Intake.shownMark`). Its epoch still counts as evidence of a rollback.
+
+**Test.** `StrayTest#evenIfTheHomeHearsNoneOfTheSoundReplicas`.
+
+**Still open: an ordinary minority.** One sound replica of three does the same, if the other two are cut off from it and from the home: `lone-minority-ends-the-hold`. Nobody can tell that from the death of the two. The cure would be to drop `isHiddenFromAColumn` from that condition, so that no minority's position counts. Every home would then keep its events for up to `max_hold` longer whenever a region has lost its majority. That has not been tried.

@@ -192,6 +192,11 @@ public final class Pair {
     }
 
     @Override
+    public boolean runsApart() {
+      return false;
+    }
+
+    @Override
     public boolean areMostVoters(Predicate<ReplicaId> replicas) {
       return true;
     }

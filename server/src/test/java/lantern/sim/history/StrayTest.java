@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
@@ -95,12 +96,23 @@ class StrayTest {
 
   @Test
   void norDoesWhatItReceivesEndItsRegionsHold() {
+    assertItEndsNoHold(far -> world.cutOneWay(List.of(far), rest));
+  }
+
+  /** No report of theirs then contradicts the stray's. */
+  @Test
+  void evenIfTheHomeHearsNoneOfTheSoundReplicas() {
+    assertItEndsNoHold(far -> world.cut(List.of(far), rest));
+  }
+
+  private void assertItEndsNoHold(Function<Machine, Runnable> cutOff) {
     create(Settings.of(3, 1).withRetention(ofSeconds(2), ofMinutes(30)));
     var far = world.settle().machines.getLast();
     var board = world.topicsOf(world.topology.lanes().getLast()).getLast();
     var viewer = world.view(List.of(board), rest);
     runAloneAndMeetTheLeader();
-    var heal = world.runFor(ofSeconds(5)).cutOneWay(List.of(far), rest);
+    world.runFor(ofSeconds(5));
+    var heal = cutOff.apply(far);
 
     assertHoldOutlastsRetention(world, board, heal, viewer);
   }

@@ -230,11 +230,12 @@ public final class Intake {
 
   /**
    * What the region's gateways cannot take yet must not start to expire. Nor must what the smaller
-   * side of a split has, if the larger may have no puller to say so.
+   * side of a split has, if the larger may have no puller to say so, or what a stray has.
    */
   private LogId shownMark() {
     var shown = localLane.shownMark();
-    if (isHiddenFromAColumn && !context.neighbourhood().side().isMajority()) {
+    if (context.home().runsApart()
+        || (isHiddenFromAColumn && !context.neighbourhood().side().isMajority())) {
       // With any position but 0, its epoch still counts as evidence of a rollback.
       shown = new LogId(shown.epoch(), Math.min(shown.position(), 1), Entry.NONE.chain());
     }

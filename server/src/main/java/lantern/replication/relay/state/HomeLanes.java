@@ -44,6 +44,9 @@ public interface HomeLanes {
   /** Whether these include most of the region's voters. */
   boolean areMostVoters(Predicate<ReplicaId> replicas);
 
+  /** Whether the region is known to work without this replica, whose config file lacks it. */
+  boolean runsApart();
+
   /** Whether this replica's log shows that one to be a voter. An empty log shows none. */
   boolean isVoter(ReplicaId replica);
 
