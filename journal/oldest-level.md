@@ -13,6 +13,8 @@
 | Refuse a folder below level 3 | A cluster that has stopped could not open its folders |
 | Refuse to start on such a folder while every peer that answers has a floor below 3 | Chosen, with the second. A process already asks its peers as it starts, before it writes anything |
 
+The first version missed 0.5.0, which hangs up on a newer format with no greeting. A run beside the real release showed that. A replica with logs of level 1 now also makes a roll call, which that release answers.
+
 A peer that is out of reach at that moment is missed. If it runs 0.7.0 it later takes level 3 from the new replica, and otherwise each refuses the other.
 
 The folder's floor is raised after the record of what is in force has been saved, and not as the folder is claimed. A folder past level 1 with no record counts as having lost it, so a crash between the two would have stranded a new replica.

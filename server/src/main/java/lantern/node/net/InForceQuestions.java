@@ -28,6 +28,7 @@ import lantern.base.config.Config;
 import lantern.base.config.InForceFile;
 import lantern.base.config.LiveConfig;
 import lantern.base.config.PeerConfig;
+import lantern.base.peer.Service;
 
 /**
  * Asks replicas what they have in force. A process cannot otherwise know that it has missed an
@@ -73,6 +74,25 @@ public final class InForceQuestions {
     var few = regions.stream().flatMap(it -> fewOf(file.in(it))).toList();
     ask(few, answers::add, WAIT_AT_START_NANOS);
     return List.copyOf(answers);
+  }
+
+  /** Release 0.5.0 hangs up on a question with no greeting, but it does greet a roll call. */
+  public void listenForFirstRelease(Config file) {
+    var few = file.topology().regions().stream().flatMap(it -> fewOf(file.in(it))).toList();
+    addresses.list(few);
+    long purpose = Greeting.purposeOf(Optional.of(Service.ROLL_CALL));
+    for (var other : few) {
+      loop.execute(
+          () -> {
+            var connection = channels.newConnection(other.id());
+            dialler.dialFor(purpose, connection, _ -> {}, () -> {});
+            loop.schedule(connection::close, WAIT_AT_START_NANOS, NANOSECONDS);
+          });
+    }
+    long endNanos = System.nanoTime() + WAIT_AT_START_NANOS;
+    while (channels.releases.peerOfOlderCluster().isEmpty() && System.nanoTime() < endNanos) {
+      LockSupport.parkNanos(LOOK_EVERY_NANOS);
+    }
   }
 
   /**

@@ -29,8 +29,9 @@ final class Releases {
   boolean fits(Greeting greeting, String address) {
     var theirs = greeting.levels();
     var own = own(greeting.purpose());
-    if (theirs.floor() < FeatureLevel.OLDEST.number()) belowOldest = greeting.from();
-    else hasHeardOldest = true;
+    long level = greeting.isRollCall() ? theirs.newest() : theirs.floor();
+    if (level < FeatureLevel.OLDEST.number()) belowOldest = greeting.from();
+    else if (!greeting.isRollCall()) hasHeardOldest = true;
     if (theirs.overlaps(own)) return true;
     String why =
         theirs.floor() > own.newest()

@@ -115,6 +115,19 @@ class ReleasesTest {
   }
 
   @Test
+  void norBesideOneOf050WhichGreetsOnlyARollCall() throws Exception {
+    var questions = new InForceQuestions(config, B, Optional.empty(), AddressBook.none());
+    var listened = CompletableFuture.runAsync(() -> questions.listenForFirstRelease(config));
+    try (var called = portOfA.accept()) {
+      assertEquals(cluster, nameAsOldReleasesReadIt(called));
+      long rollCall = Greeting.purposeOf(Optional.of(Service.ROLL_CALL));
+      send(called, withSender(start(3).text(cluster).number(rollCall)).toBytes());
+      listened.get();
+    }
+    assertThrows(IOException.class, questions::refuseOlderCluster);
+  }
+
+  @Test
   void itStartsBesideOneThatHasReachedIt() throws Exception {
     assertDoesNotThrow(askAtStart(of(3, 3))::refuseOlderCluster);
   }
