@@ -157,7 +157,9 @@ public final class Amendments {
 
   private void restart(Machine machine) {
     var file = given.get(machine.kill());
-    var onDisk = Set.copyOf(files.inForce(machine).config().topology().homesKeptIn(machine.region));
+    var paths = machine.disk.volume.paths();
+    var onDisk = new HashSet<>(world.topology.regions());
+    onDisk.removeIf(home -> paths.stream().noneMatch(it -> it.startsWith("lanes/" + home + ".")));
     if (world.random.nextBoolean()) files.start(machine, file);
     else files.start(machine, file, ConfigRecord.lost(file, machine.region, onDisk));
   }
