@@ -44,7 +44,7 @@ public class HealthTest {
     // Its first fsync takes 2 to 6 s, and it is not ready until 2 s after that.
     for (int second = 1; second <= 5; second++) {
       assertBelow(450, feeds.worstLagMillis(others, 1)); // The next test has the aim.
-      if (second == 2 || second == 3) assertNotNull(first.process.report().notReady());
+      if (second >= 2 && second <= 4) assertNotNull(first.process.report().notReady());
     }
     assertEquals(0, duties(first));
 
@@ -58,22 +58,28 @@ public class HealthTest {
     assertEquals(elections, elections());
   }
 
-  /** By the moment of the handover, their lag rises from 210 ms to 310, 360 or 410. */
+  /** By the moment of the handover, their lag rises from 210 ms to 310, 360, 410 or 460. */
+  @Test
+  void itsNeighboursHardlyLagMeanwhileInMostRuns() {
+    assertBelow(400, lagsBesideASlowDisk(41).median());
+  }
+
   @Test
   @KnownBug("slow-disk-delays-its-neighbours")
-  void andItsNeighboursHardlyLagMeanwhile() {
-    var figures =
-        Figures.of(
-            10,
-            seed -> {
-              var own = Feeds.settled(SETTINGS, seed, LISBON, VIRGINIA).load(2_000);
-              try (var played = own.world) {
-                played.in(VIRGINIA).getFirst().syncNanos = ofSeconds(4).toNanos();
-                return own.worstLagMillis(played.in(VIRGINIA).subList(1, 3), 5);
-              }
-            });
+  void andInEveryRun() {
+    assertBelow(400, lagsBesideASlowDisk(10).most());
+  }
 
-    assertBelow(400, figures.most());
+  private static Figures lagsBesideASlowDisk(int seeds) {
+    return Figures.of(
+        seeds,
+        seed -> {
+          var own = Feeds.settled(SETTINGS, seed, LISBON, VIRGINIA).load(2_000);
+          try (var played = own.world) {
+            played.in(VIRGINIA).getFirst().syncNanos = ofSeconds(4).toNanos();
+            return own.worstLagMillis(played.in(VIRGINIA).subList(1, 3), 5);
+          }
+        });
   }
 
   @Test

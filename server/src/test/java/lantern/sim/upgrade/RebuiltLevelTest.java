@@ -11,6 +11,7 @@ import lantern.base.revoked.Revocation;
 import lantern.base.topic.Writer;
 import lantern.sim.Gathering;
 import lantern.sim.Machine;
+import lantern.sim.Offboarding;
 import lantern.sim.Revoker;
 import lantern.sim.Settings;
 import lantern.sim.World;
@@ -39,6 +40,19 @@ class RebuiltLevelTest {
     var guest = new Gathering(world).join(topic, List.of(home));
     world.runUntil("it has joined", () -> guest.count == 1);
     new Revoker(world).insist(home, Revocation.ofToken("9f"), List.of(home.region));
+  }
+
+  /** It is below level 4 until it hears another region. */
+  @Test
+  void butNoUndatedToken() {
+    world.machines.getLast().kill();
+    rebuild();
+    var revoker = new Revoker(world);
+
+    var holder = revoker.hold(Offboarding.token("ana", null, 0), List.of(home));
+    world.runFor(ofSeconds(120));
+
+    assertEquals(0, holder.uses);
   }
 
   private void rebuild() {
