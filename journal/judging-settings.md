@@ -34,5 +34,5 @@ So one or two seeds of `settings` in 100 still stop on a judge, or on the world'
 |---|---|
 | 8400007 | A lost record borrowed one that lacked a new region. That led to [a real fault](bugs/borrowed-record-erases-a-copy.md), but the judges object to the record itself |
 | 8400110 | A lost record borrowed another region's list 2.14 s after the log had narrowed it. A lender that is cut off can be any age, so no bound on the delay will do |
-| 8400138 | A replica was emptied, assumed a wide file, and then lost its record. The world told it that its folder had a log of each home that it had assumed. The server looks for segments |
+| 8400138 | A replica was emptied, assumed a wide file, and then lost its record. The world told it that its folder had a log of each home that it had assumed. The server looks for segments, and [the world now does too](changed-checks-since-0.7.0.md#further-excuses-that-were-proposed) |
 | 960053 | A restored replica carried out a removal as it started. It then waits 4 minutes before it erases that home, and the judge waits 40 s. The other two were not traced as far. Why the earlier 480 seeds had no such case is not known |
