@@ -14,6 +14,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Feeds up to 5 s late after a link fault on busy hosts | [Runs on saturated machines](earlier-measurements.md), where one case took from 1 to 5 s | Six simulated cuts, between hosts whose threads wait 40 to 85 ms, made events 0.3 to 1.8 s late. That keeps the promise |
 | Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It still shows on saturated machines. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
 | A few 429s when the MTU falls | The audit, in some runs | [It was tried in the simulator](bugs/slow-disks-elect-nobody.md), and did not show |
+| [Events that are counted as admitted twice](bugs/paused-puller-admits-twice.md), and [a stream that moves to another process](bugs/new-token-stops-event-streams.md) | They are what those fixes left, by reading | No test has been written yet |
 | A rare second copy with no silent path | Two regions got 77 bytes twice in the audit's seed 70109. [The simulator's seed 300238](seals.md) had a second copy at 54daf1c8 | Neither was traced. An audit's seed does not fix its timing, and each build draws another world from a simulator's seed |
 | A benchmark leaves more events unacknowledged than with 0.5.0 | [Three runs of each](the-port-beside-0.5.0.md), on one machine | The same |
 | On busy hosts the pace nearly doubles a catch-up | [Five replicas on four crowded cores](live-work-first.md#real-processes) | The simulator's busy hosts, short of processors or of network, were level within 1 s of the least possible time |
@@ -22,7 +23,6 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A large region refuses publishes as it starts and in a burst, and acknowledges more slowly | [A run on 300 hosts](five-region-runs.md) | It has not been shown on fewer. Four simulated starts, whose threads waited 150 to 500 ms for about 2 s, refused nothing |
 | Five regions fell far behind on oversold hosts | [Full-scale runs](five-region-runs.md), with no control | No cause was found. `starved-heir-keeps-its-lane` is a suspect, and has a test |
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
-| A list widens with no order, which may be `list-widens-in-rare-seeds` | Seeds 18 and 27 of `residency`, near cd7f58f7, if a replica waits 250 ms before it takes a new lane. In 27, a barred replica read a file that admitted its region, and put that in force | It did not come back when that wait was written again |
 | [A rolling restart fails publishes on starved hosts](bugs/cold-neighbours-fail-a-rollout.md) | Two runs of `scripts/operations-run` on four cores | Its scenario failed only by chance |
 | [A doubted certificate](bugs/status-doubts-a-working-certificate.md) | A model's run on real processes | The same files are an outage if clients trust the new authority, and no replica can tell |
 

@@ -17,5 +17,5 @@
 | `future-iat-works-later` | A margin on each revocation | Stands. No margin bounds a wrong clock |
 | `known-misdescribed` | No page is `live` without a checksum, as none is without a pulse | Stands, less firmly. It would catch honest slips. But it makes every application write the same function twice, and a wrong one can still send a checksum that fits |
 | `old-backend-fools-the-pulse`, `stale-snapshot-believed` | Load again without end | Stands. That shortens the fault, and does not end it |
-| `unclaimed-board-shows-a-stranger` | Keep pages from `live` until the relay has claimed their boards | In doubt: see [its file](bugs/unclaimed-board-shows-a-stranger.md) |
+| `unclaimed-board-shows-a-stranger` | Keep pages from `live` until the relay has claimed their boards | Stands for a refusal: a relay learns of a lost history too late. But it is not beyond any system, since [a new field in the frames would end it](bugs/unclaimed-board-shows-a-stranger.md). That was not built |
 | `known-14-needless-epoch` | | Not a condition. Pausing machines is an ordinary fault, and Lantern answers with an explicit reset that was not needed. It stays a known issue |

@@ -48,10 +48,15 @@ public final class Spike {
     }
 
     /** Doors that must measure a slower home anew take a number of answers to do so. */
-    int recoveryMillis() {
+    public int recoveryMillis() {
       return 1000 * (1 + tries) + (slowsInTheSpike ? 12 : 3) * answerMillis();
     }
   }
+
+  public record Result(long wellMillis, long refusalMillis, long storedPercent) {}
+
+  public static final int REFUSAL_MILLIS = 1000;
+  public static final int STORED_PERCENT = 80;
 
   /** With slower disks, some publishes miss their deadline on a home that has no load. */
   private static final int MOST_SYNC_MILLIS = 400;
@@ -85,10 +90,18 @@ public final class Spike {
   /** Throws if a promise breaks, and otherwise gives its figures. */
   public static Map<String, Long> run(Scene scene, long seed) {
     var spike = new Spike(scene, seed);
-    return Seeds.play(seed, scene, spike.world, spike::play);
+    return Seeds.play(seed, scene, spike.world, () -> spike.judge(spike.play()));
   }
 
-  private Map<String, Long> play() {
+  /** The world's judges run, but the figures are the caller's to judge. */
+  public static Result measure(Scene scene, long seed) {
+    var spike = new Spike(scene, seed);
+    try (var _ = spike.world) {
+      return spike.play();
+    }
+  }
+
+  private Result play() {
     build();
     if (!scene.slowsInTheSpike) slowTheDisks();
     // A lane commits 1 MiB at a time, so slow disks carry less. This is under half of that.
@@ -109,16 +122,24 @@ public final class Spike {
     long wellMillis = NANOSECONDS.toMillis(Math.max(0, failedAtNanos - fellAtNanos));
     long refusalMillis = NANOSECONDS.toMillis(slowestRefusalNanos);
     require(failedAtNanos > 0, "the spike is more than the home stores");
-    require(wellMillis <= scene.recoveryMillis(), "it is soon well, not after " + wellMillis);
-    require(refusalMillis < 1000, "it refuses within 1 s, and not " + refusalMillis);
+    return new Result(wellMillis, refusalMillis, percent);
+  }
+
+  private Map<String, Long> judge(Result result) {
     require(
-        percent >= 80 || scene.slowsInTheSpike,
-        "it goes on storing 80% of the usual load, and not " + percent);
+        result.wellMillis <= scene.recoveryMillis(),
+        "it is soon well, not after " + result.wellMillis);
+    require(
+        result.refusalMillis < REFUSAL_MILLIS,
+        "it refuses within 1 s, and not " + result.refusalMillis);
+    require(
+        result.storedPercent >= STORED_PERCENT || scene.slowsInTheSpike,
+        "it goes on storing 80% of the usual load, and not " + result.storedPercent);
     return new TreeMap<>(
         Map.of(
-            "ms until well after a spike", wellMillis,
-            "ms for the slowest refusal", refusalMillis,
-            "hundredths of the usual load stored in a spike", percent));
+            "ms until well after a spike", result.wellMillis,
+            "ms for the slowest refusal", result.refusalMillis,
+            "hundredths of the usual load stored in a spike", result.storedPercent));
   }
 
   private void build() {

@@ -1,13 +1,35 @@
 package lantern.sim.publish;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.stream.LongStream;
+import lantern.KnownBug;
 import lantern.sim.Spike;
 import org.junit.jupiter.api.Test;
 
 /** {@link Spike} holds the promises, and throws if one breaks. */
 class SpikeTest {
+  private static final Spike.Scene SLOW_DISKS = new Spike.Scene(250, 0, 8, 1, false, 1);
+
+  /** About one world in eight misses a limit, so five of seven must meet all three. */
   @Test
   void aSpikeOnSlowDisksEndsWithItsCause() {
-    Spike.run(new Spike.Scene(250, 0, 8, 1, false, 1), 1);
+    var results =
+        LongStream.rangeClosed(1, 7).mapToObj(seed -> Spike.measure(SLOW_DISKS, seed)).toList();
+
+    assertTrue(results.stream().filter(SpikeTest::meetsEveryLimit).count() >= 5, "" + results);
+  }
+
+  private static boolean meetsEveryLimit(Spike.Result result) {
+    return result.wellMillis() <= SLOW_DISKS.recoveryMillis()
+        && result.refusalMillis() < Spike.REFUSAL_MILLIS
+        && result.storedPercent() >= Spike.STORED_PERCENT;
+  }
+
+  @Test
+  @KnownBug("spike-outlasts-its-cause")
+  void inEveryWorld() {
+    for (long seed = 1; seed <= 24; seed++) Spike.run(SLOW_DISKS, seed);
   }
 
   @Test
