@@ -98,9 +98,10 @@ final class Strays implements Watcher {
     if (!others().stream().allMatch(Strays::hasCommittedAll))
       world.count("of those, in a region that was forming");
     var copy = world.any(folders).files;
-    // Both worlds count births from 1. On a real disk, no copied file gets its original's.
+    // Both worlds count births from 1. On a real disk, no later file gets an original's.
+    long lastBirth = Collections.max(copy.births().values());
     do victim.restore(copy);
-    while (!Collections.disjoint(victim.disk.volume.births().entrySet(), copy.births().entrySet()));
+    while (Collections.min(victim.disk.volume.births().values()) <= lastBirth);
     victim.start();
     return true;
   }

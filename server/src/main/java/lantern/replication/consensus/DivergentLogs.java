@@ -167,6 +167,11 @@ final class DivergentLogs {
     return !rivals.isEmpty() && rivals.contains(id) && current(id).isPresent();
   }
 
+  /** Also between two control links. A copy comes by another, and may overtake the introduction. */
+  boolean wasLastHeardAsOne(ReplicaId id) {
+    return rivals.contains(id);
+  }
+
   /** As {@link #has}, but against the very latest commit. */
   boolean hasNow(ReplicaId id) {
     judge(id);

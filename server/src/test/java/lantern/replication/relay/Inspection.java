@@ -31,6 +31,11 @@ public final class Inspection {
     return relay.context.neighbourhood().side().isMajority();
   }
 
+  /** If so, the relay copies nothing of that lane from it. */
+  public static boolean isRival(Relay relay, LaneId lane, ReplicaId neighbour) {
+    return relay.context.home().isRival(lane, neighbour);
+  }
+
   public static boolean isPlanner(Relay relay) {
     return relay.routing().isPlanner();
   }

@@ -248,6 +248,17 @@ class FormationTest {
     world.settle();
   }
 
+  /** Its links come up in any order, and it says what it holds only on the one for control. */
+  @Test
+  void aStrayIsStillTakenForOneWhileItsControlLinkIsDown() {
+    startAStrayInAPartlyFormedRegion(Machine::restoreBlocks);
+
+    first.kill();
+    world.runFor(ofSeconds(1));
+
+    assertTrue(Inspection.isRival(RelayJudge.relay(rest.getFirst()), lane(0), first.id));
+  }
+
   /** Returns the epoch of the stray's second lane. */
   private Epoch startAStrayInAPartlyFormedRegion(BiConsumer<Machine, Machine.Snapshot> restore) {
     create(Settings.of(3));
