@@ -19,3 +19,13 @@ This covers `lanes-of-two-formations` and `stray-holds-up-forming`.
 ## Seed 1366
 
 That seed failed beside 649, with "a cursor has an epoch of its lane". The fault was the judge's. A new home's first entry was committed only by the next epoch's leader. Another region copied just that entry, and told a watcher, truly, that the topic was unused as of it. The judge had recorded only the newer epoch. It now records both, in order, and holds each to its own entries.
+
+## A copy that gave way while a neighbour was out of reach
+
+**Found by** a seed of `columns`. A home was lost again and again, and was left with one lane that worked and one that never had a leader.
+
+**Cause.** A copied folder gives up its other lanes of a lost formation only if every neighbour has said that it lacks them. That was asked once, as the first lane gave way. With a neighbour out of reach just then, the folder kept lanes of two formations for good. Its neighbours would neither take the old lane nor start a new one beside it.
+
+**Fix.** It is asked again at each tick, against the root of a lane that works. A home with no root, or of one replica, gives nothing up this way.
+
+**Test.** `FormationTest#aCopyOfAnEarlierFormationGoesThoughANeighbourWasOutOfReach`.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.history.Lineage;
 import lantern.replication.history.Tenure;
@@ -95,6 +96,7 @@ final class Formation {
   }
 
   void tick(long nowNanos) {
+    giveUpLeftovers(nowNanos);
     if (order != null && (nowNanos >= order.untilNanos || isAnyLogInReach())) order = null;
     // A machine that runs apart first gives its region's roll call the time to reach it.
     boolean isUnformed = first().rivals.hasWaitedForRollCall() && areAllEmpty();
@@ -144,8 +146,24 @@ final class Formation {
    * elected.
    */
   void giveUp(Lineage root, long nowNanos) {
-    for (var group : groups)
-      if (rootOf(group).equals(root) && group.rivals.isLoneCopy()) group.giveWay(nowNanos);
+    giveUpLoneCopies(root::equals, nowNanos);
+  }
+
+  /** The same later, since a neighbour may have been out of reach at that moment. */
+  private void giveUpLeftovers(long nowNanos) {
+    if (host.neighbours.isEmpty() || groups.stream().noneMatch(it -> it.rivals.isLoneCopy()))
+      return;
+    working()
+        .map(Formation::rootOf)
+        .filter(root -> !root.equals(Lineage.NONE))
+        .ifPresent(root -> giveUpLoneCopies(other -> !other.equals(root), nowNanos));
+  }
+
+  private void giveUpLoneCopies(Predicate<Lineage> isLost, long nowNanos) {
+    for (var group : groups) {
+      if (hasLog(group) && group.rivals.isLoneCopy() && isLost.test(rootOf(group)))
+        group.giveWay(nowNanos);
+    }
   }
 
   /** What to do, if the region or a lane is waiting for an order or may be. */

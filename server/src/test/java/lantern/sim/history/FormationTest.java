@@ -302,6 +302,29 @@ class FormationTest {
     store(first);
   }
 
+  @Test
+  void aCopyOfAnEarlierFormationGoesThoughANeighbourWasOutOfReach() {
+    create(Settings.of(3));
+    form();
+    world.judge.historyIsLost = true;
+    var earlier = home.stream().map(it -> it.kill().snapshot()).toList();
+    home.forEach(it -> it.wipe().start());
+    world.runFor(ofSeconds(2)).orders.give(true, home);
+    world.time.run(ofSeconds(10).toNanos(), () -> !world.leaders(lane(0)).isEmpty());
+    var leader = world.leaders(lane(0)).getFirst();
+    var others = home.stream().filter(it -> !it.equals(leader)).toList();
+    var copy = others.getFirst();
+
+    Runnable mend = world.cut(List.of(copy), List.of(others.getLast()));
+    copy.restore(earlier.get(home.indexOf(copy))).start();
+    world.runFor(ofSeconds(10));
+    assertEquals(0, leader.logs.get(lane(1)).last().position());
+    mend.run();
+
+    world.runUntil("the second lane has a leader", () -> !world.leaders(lane(1)).isEmpty());
+    store(copy);
+  }
+
   /** The delays cover a whole round of the roll call, whose earlier dial may still be ringing. */
   @Test
   void anImageFromBeforeItsRegionGrewAcknowledgesNothing() {
