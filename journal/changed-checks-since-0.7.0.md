@@ -1,6 +1,6 @@
 # The checks that changed since 0.7.0
 
-A test or judge may be eased only where a planned change calls for it. A wrong one must be replaced by one as strict. A model that wrote none of the changes read each one since ba699b99, and these are its verdicts. They come from reading, unless a run is named. It did not read the harness line by line (`World`, `Machine`, `Wires` and the like).
+A test or judge may be eased only where a planned change calls for it. A wrong one must be replaced by one as strict. A model that wrote none of the changes read each one from ba699b99 to 210ef5d2, and these are its verdicts. They come from reading, unless a run is named. It did not read the harness line by line (`World`, `Machine`, `Wires` and the like).
 
 - **As strict:** it fails whatever it should have failed before.
 - **Planned:** it asks less, or asks something else, and the plan or the contract says so.
@@ -14,6 +14,7 @@ A test or judge may be eased only where a planned change calls for it. A wrong o
 | `HealthTest`, the slow disk's readiness | Not ready at 5 s. It was asked at 2 and 3 s | **Partly put back.** It is asked at 2, 3 and 4 s, which held in all 40 seeds. At 5 s, 11 were ready again. With no duties left, such a replica is ready most of the time, though its disk is as slow as before |
 | `LinkFaultTest.theOnlyLinkLosesOneInTwoHundred` | Each of five seeds under 600 ms. One may now take up to 900 | **Still weaker.** Seeds gave 640 and 778. The limit of 300 for the median and the first seed stays, and 600 for all is a marked test |
 | `BottleneckTest.aHomeShedsCopiesBeforeAPlanCanLand` | Its one seed under 1,000 ms. That is now asked of the median of five, with a ceiling of 1,200 | **Weaker for one run,** which gave 1,034. The limit is kept in the form that the other tests of routing have, and 1,000 for all is a marked test |
+| `SpikeTest.aSpikeOnSlowDisksEndsWithItsCause` | Its one seed meets all three limits. Now five of seven must | **Still weaker.** The limits are the same, but two seeds may miss by any amount. One stored 46% where 80% is asked. A marked test asks it of every seed |
 | `Viewer`, for watchers | That the first value on a new connection is of no earlier epoch, if the home's machines were replaced between the two | **Still weaker.** The contract lets an unfenced old home serve its own clients. The excuse covers any process, another region's too. It should ask that the process be an old machine, or a gateway of one |
 | `RelayJudge` | Each datagram from an old machine counts as a failure of the new machine with its id, which excuses second copies | **Still weaker than its comment,** which says "until it knows of the new home". The code does not ask what the receiver knows. Only worlds with old machines are affected, and 0.7.0 had none |
 | `StrayTest.norIfItIsStillRunning` | That the epoch is kept whoever leads. The sound replica is now made a follower | **Still weaker.** If it leads, a new test asks only that numbering goes on, and the viewers get a reset. By its author's runs, 0.7.0 failed the old test at 3 of 12 seeds. No marked test asks for the old outcome |
@@ -51,6 +52,7 @@ Ten of the relay's mutants were run again, and all were caught, four of them by 
 | `LoggedSettingsTest`, `LateExpiryTest`, `OperatorsTokensTest`, `rebuilt-home`, the hooks' tokens, the outbox's pulse | Planned. The inverted tests also ask for the cure |
 | `HeavySeedsTest` | Three marked tests of seeds are gone. Three scenarios replace four seeds. Seeds 960016, 960147 and 960186 have none |
 | `GatewayCertificateTest` | Planned. An old machine must be reachable though no file lists it |
+| `Strays` | As strict. A restored file's birth is now later than every original's, as on a real disk |
 | `FileFaults` | As strict. It splices no folder of a machine that has no backup |
 | Tests and mutants of levels 1 and 2 | Planned: they went with their code. Those of what such a release left on disk remain, with stand-ins. `UpgradedRevocationsTest` no longer plays a rolling restart |
 | Mutants that now name one test | As strict. Their mutations are the same |
