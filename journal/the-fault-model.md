@@ -19,3 +19,7 @@
 | `old-backend-fools-the-pulse`, `stale-snapshot-believed` | Load again without end | Stands. That shortens the fault, and does not end it |
 | `unclaimed-board-shows-a-stranger` | Keep pages from `live` until the relay has claimed their boards | Stands for a refusal: a relay learns of a lost history too late. But it is not beyond any system, since [a new field in the frames would end it](bugs/unclaimed-board-shows-a-stranger.md). That was not built |
 | `known-14-needless-epoch` | | Not a condition. Pausing machines is an ordinary fault, and Lantern answers with an explicit reset that was not needed. It stays a known issue |
+
+## A third reading
+
+Another model read the arguments once more, and was stricter. It holds `unclaimed-board-shows-a-stranger` refuted, since a fix is known. It also notes that a reset or a refusal would end `old-epoch-takes-other-topics-cursor`, `stale-snapshot-believed` and `known-misdescribed`, at the price of cursors and programs that work today. So the promises no longer say that Lantern cannot tell in every case. All four need a fault or a mistake that the conditions name, and none was changed.

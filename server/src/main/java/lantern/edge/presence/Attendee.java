@@ -32,7 +32,7 @@ public final class Attendee {
 
   // TCP takes minutes to notice a peer that has vanished, so a silent one is asked.
   private static final long PROBE_NANOS = SECONDS.toNanos(5);
-  private static final long LOST_NANOS = SECONDS.toNanos(10);
+  private static final long LOST_NANOS = SECONDS.toNanos(7);
   private static final long UNLISTED_NANOS = PROBE_NANOS + MemberNote.STAY_NANOS;
 
   /** Input that comes sooner after a roster without its tab may be from before that tab left. */

@@ -115,7 +115,7 @@ final class Roster {
     endedBeforeExpiryNanos = workedNanos + LEAVE_MATTERS_NANOS;
     if (stored.members() instanceof List<Listed> members) {
       for (Listed it : members) {
-        change(it.name(), tab -> tab.inherit(new Listing(it.rest(), expiry.next())));
+        change(it.name(), tab -> tab.inherit(new Listing(it.rest(), expiry.next(), SLACK_NANOS)));
       }
     } else {
       inheritedCount = stored.count();
@@ -137,7 +137,7 @@ final class Roster {
       account(next.getKey(), tab, it -> it.age(nowNanos));
       if (tab.listing(endedBefore, ended, nowNanos) instanceof Listing listing) {
         members.add(new Listed(next.getKey(), listing.rest()));
-        lasts.add(storedSeconds(listing.expiryNanos() - nowNanos));
+        lasts.add(storedSeconds(listing.expiryNanos() - nowNanos, listing.stepNanos()));
       }
       isFading |= tab.isFading();
       holdsUntilNanos = Math.min(holdsUntilNanos, tab.holdsUntilNanos(nowNanos));
@@ -151,7 +151,8 @@ final class Roster {
     if (count == members.size() && count <= MAX_LISTED) {
       return new StoredRoster(count, members, new Handover(term, zeroMillis, lasts, endedToStore));
     }
-    long seconds = storedSeconds(unheard > 0 ? unheardExpiryNanos - nowNanos : STAY_NANOS);
+    long seconds =
+        storedSeconds(unheard > 0 ? unheardExpiryNanos - nowNanos : STAY_NANOS, SLACK_NANOS);
     return new StoredRoster(
         count, null, new Handover(term, zeroMillis, List.of(seconds), endedToStore));
   }
@@ -174,15 +175,16 @@ final class Roster {
     if (nowNanos >= unheardExpiryNanos) unheard = 0;
     if (unheard == 0) return;
     isFading = true;
-    holdsUntilNanos = Math.min(holdsUntilNanos, TabEntry.nextStep(unheardExpiryNanos, nowNanos));
+    holdsUntilNanos =
+        Math.min(holdsUntilNanos, TabEntry.nextStep(unheardExpiryNanos, SLACK_NANOS, nowNanos));
   }
 
   /**
-   * In steps, so that a member who fades away costs five writes, and a quick return none. The last
+   * In steps, so that a member who is lost costs five writes, and a quick return none. The last
    * step ends while a new leader listens, so no run of elections renews it.
    */
-  private static long storedSeconds(long leftNanos) {
-    long steps = Math.ceilDiv(Math.clamp(leftNanos, SLACK_NANOS, STAY_NANOS), SLACK_NANOS);
-    return NANOSECONDS.toSeconds(steps * SLACK_NANOS);
+  private static long storedSeconds(long leftNanos, long stepNanos) {
+    long steps = Math.ceilDiv(Math.clamp(leftNanos, SLACK_NANOS, STAY_NANOS), stepNanos);
+    return NANOSECONDS.toSeconds(steps * stepNanos);
   }
 }

@@ -22,6 +22,12 @@ final class TabEntry {
   static final long SLACK_NANOS = SECONDS.toNanos(5);
 
   /**
+   * The step for a tab whose sender has fallen quiet. It may have been silent for seconds before
+   * that, so less of the time that a roster is allowed is left for rounding.
+   */
+  private static final long LAPSE_STEP_NANOS = SECONDS.toNanos(2);
+
+  /**
    * Orders a tab's connections. Between two senders it is off by the time that their notes took.
    */
   record Version(long sender, long serial, long joinedNanos) {
@@ -31,13 +37,17 @@ final class TabEntry {
   }
 
   /** What a roster says of the tab, and until when, if no more is heard. */
-  record Listing(String rest, long expiryNanos) {}
+  record Listing(String rest, long expiryNanos, long stepNanos) {}
 
   /** A sender's word that it has the tab. */
   private record Claim(NoteSender sender, Version version, Member member, long takenNanos) {
     long expiryNanos() {
       long lastsNanos = MILLISECONDS.toNanos(member.lastsMillis());
       return member.isLost() ? takenNanos + lastsNanos : sender.lapseNanos();
+    }
+
+    long stepNanos() {
+      return member.isLost() ? SLACK_NANOS : LAPSE_STEP_NANOS;
     }
 
     /** A connection that outlives a later one is the one in use. */
@@ -101,7 +111,7 @@ final class TabEntry {
   }
 
   private void dropInheritedIfOvertaken() {
-    if (inherited instanceof Listing(_, long expiryNanos)
+    if (inherited instanceof Listing(_, long expiryNanos, _)
         && (departure != null
             || claims.stream().anyMatch(it -> it.expiryNanos() >= expiryNanos - SLACK_NANOS))) {
       inherited = null;
@@ -132,7 +142,7 @@ final class TabEntry {
       }
     }
     if (inherited != null || best == null) return inherited;
-    return new Listing(best.member.rest(), best.expiryNanos());
+    return new Listing(best.member.rest(), best.expiryNanos(), best.stepNanos());
   }
 
   private boolean hasLeft(Claim claim) {
@@ -149,14 +159,16 @@ final class TabEntry {
   /** Until then, time alone changes neither its listing nor its stored expiry. */
   long holdsUntilNanos(long nowNanos) {
     long until = departure == null ? Long.MAX_VALUE : departure.atNanos + LEAVE_MATTERS_NANOS;
-    if (inherited != null) until = Math.min(until, nextStep(inherited.expiryNanos, nowNanos));
-    for (Claim claim : claims) until = Math.min(until, nextStep(claim.expiryNanos(), nowNanos));
+    if (inherited != null)
+      until = Math.min(until, nextStep(inherited.expiryNanos, SLACK_NANOS, nowNanos));
+    for (Claim claim : claims)
+      until = Math.min(until, nextStep(claim.expiryNanos(), claim.stepNanos(), nowNanos));
     return until;
   }
 
   /** When the time that is left next comes to a whole number of steps. */
-  static long nextStep(long expiryNanos, long nowNanos) {
-    return nowNanos + Math.floorMod(expiryNanos - nowNanos - 1, SLACK_NANOS) + 1;
+  static long nextStep(long expiryNanos, long stepNanos, long nowNanos) {
+    return nowNanos + Math.floorMod(expiryNanos - nowNanos - 1, stepNanos) + 1;
   }
 
   boolean isEmpty() {

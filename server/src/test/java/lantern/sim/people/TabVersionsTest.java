@@ -152,7 +152,6 @@ class TabVersionsTest {
 
   /** Its port would have called it lost after 10 s. */
   @Test
-  @KnownBug("silent-member-outstays-its-gateway")
   void aSilentMemberGoesInTimeThoughItsGatewayDies() {
     open(Settings.of(3));
     var gateway = world.addGateway(room.home());
@@ -167,6 +166,43 @@ class TabVersionsTest {
 
     world.runFor(Duration.ofMillis(30_300));
     assertEquals(1, ana.count);
+  }
+
+  @Test
+  void alsoIfTheLeaderThenDies() {
+    assertASilentMemberGoesThoughTheLeaderDiesToo(5400);
+  }
+
+  @Test
+  @KnownBug("silent-member-outstays-its-gateway")
+  void evenIfItsGatewayDiedJustBeforeItWouldHaveSaidSo() {
+    assertASilentMemberGoesThoughTheLeaderDiesToo(7500);
+  }
+
+  private void assertASilentMemberGoesThoughTheLeaderDiesToo(int gatewayDiesMillis) {
+    for (int leaderDiesMillis = 14_000; leaderDiesMillis < 19_000; leaderDiesMillis += 700) {
+      open(Settings.of(3));
+      try (var _ = world) {
+        var gateway = world.addGateway(room.home());
+        world.settle();
+        Guest other = join(gateway);
+        Guest bob = join(gateway);
+        bob.changeState();
+        world.runFor(Duration.ofMillis(100));
+        bob.vanish(true);
+        world.runFor(Duration.ofMillis(gatewayDiesMillis - 400));
+        // The gateway's last note is then as late as it can be.
+        other.leave();
+        world.runFor(Duration.ofMillis(400));
+        gateway.kill(false);
+        world.runFor(Duration.ofMillis(leaderDiesMillis - gatewayDiesMillis));
+
+        leader().kill();
+
+        world.runFor(Duration.ofMillis(40_000 - leaderDiesMillis));
+        assertEquals(1, ana.count, "the leader died after " + leaderDiesMillis + " ms");
+      }
+    }
   }
 
   @Test
