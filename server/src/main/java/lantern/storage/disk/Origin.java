@@ -60,9 +60,7 @@ final class Origin {
     volume.rename(UNNAMED, stamp);
     volume.syncNames();
     for (String file : volume.list()) {
-      if ((isStamp(file) && !file.equals(stamp)) || outdated.contains(file)) {
-        volume.delete(file);
-      }
+      if (!file.equals(stamp) && (isStamp(file) || outdated.contains(file))) volume.delete(file);
     }
     volume.syncNames();
     outdated = List.of();

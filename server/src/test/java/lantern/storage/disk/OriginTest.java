@@ -21,4 +21,18 @@ class OriginTest {
     assertTrue(volume.list().containsAll(files));
     assertFalse(new Origin(volume, Identity.FORMAT, 0).isCopy());
   }
+
+  /** As where no birth time is kept, and the new stamp gets the inode that the original had. */
+  @Test
+  void aNewStampStaysThoughTheCopiedOneHadItsName() throws IOException {
+    var volume = new FaultyVolume(new SplittableRandom(1));
+    volume.replace("origin-2", new byte[0]);
+    var origin = new Origin(volume, Identity.FORMAT, 0);
+    assertTrue(origin.isCopy());
+
+    origin.renewIfDue(0);
+
+    assertTrue(volume.list().contains("origin-2"));
+    assertFalse(new Origin(volume, Identity.FORMAT, 0).isCopy());
+  }
 }
