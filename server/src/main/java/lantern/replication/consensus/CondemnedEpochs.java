@@ -2,6 +2,7 @@ package lantern.replication.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import lantern.base.topic.Epoch;
 
 /**
@@ -38,6 +39,18 @@ final class CondemnedEpochs {
             .map(it -> Configuration.committedIn(it.lane).condemned())
             .filter(named -> named.contains(epoch))
             .findFirst()
-            .orElseGet(() -> groups.stream().map(it -> it.lane.committed().epoch()).toList()));
+            .orElseGet(() -> groups.stream().flatMap(it -> epochsOf(it, nowNanos)).toList()));
+  }
+
+  /**
+   * A lane that is empty here goes by its neighbours' copies, or it would later condemn the others'
+   * new epochs. One that has a leader may be in its own new epoch already.
+   */
+  private static Stream<Epoch> epochsOf(Group group, long nowNanos) {
+    boolean isUnknown =
+        group.log.last().position() == 0
+            && group.rivals.hasAnyLog()
+            && group.role().leader(nowNanos) == null;
+    return isUnknown ? group.rivals.epochs() : Stream.of(group.lane.committed().epoch());
   }
 }

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.peer.Link;
@@ -230,6 +231,16 @@ final class DivergentLogs {
   /** Whether a neighbour in reach has entries of this lane. */
   boolean hasAnyLog() {
     return host.neighbours.stream().anyMatch(id -> rootOf(id).isPresent());
+  }
+
+  /** The epochs in which the neighbours in reach hold this lane. */
+  Stream<Epoch> epochs() {
+    return host.neighbours.stream()
+        .flatMap(id -> current(id).stream())
+        .map(it -> it.lineage().end())
+        .filter(end -> end.position() > 0)
+        .map(Landmark::epoch)
+        .distinct();
   }
 
   /** Empty for a neighbour that is out of reach, or has no entry. */
