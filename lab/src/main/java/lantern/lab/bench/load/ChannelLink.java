@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A link through a Netty channel: for secure TLS, for slow readers, and where there is no epoll.
  */
-final class ChannelLink extends ChannelInboundHandlerAdapter implements Link {
+final class ChannelLink extends ChannelInboundHandlerAdapter implements ViewerLink {
   private static final int SLOW_SOCKET_BYTES = 64 * 1024;
   private static final int SIP_BYTES = 1024;
 

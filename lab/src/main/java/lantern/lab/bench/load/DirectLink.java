@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A bare socket on the crew's epoll. A channel and its pipeline are a dozen more objects for each
  * read to fetch from memory.
  */
-final class DirectLink implements Link, EpollIoHandle {
+final class DirectLink implements ViewerLink, EpollIoHandle {
   private static final int IPPROTO_IP = 0;
   private static final int IP_BIND_ADDRESS_NO_PORT = 24;
   private static final byte[] NOTHING = {};

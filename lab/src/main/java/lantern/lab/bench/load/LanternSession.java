@@ -14,10 +14,10 @@ import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
 import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.report.Measurements.Count;
-import lantern.lab.bench.wire.EventStream;
+import lantern.lab.bench.wire.EventStreamTransport;
 import lantern.lab.bench.wire.HttpTransport;
 import lantern.lab.bench.wire.Splitter;
-import lantern.lab.bench.wire.WebSocket;
+import lantern.lab.bench.wire.WebSocketTransport;
 import lantern.lab.bench.workload.Catalog;
 import lantern.lab.bench.workload.Stamp;
 
@@ -139,7 +139,7 @@ abstract sealed class LanternSession extends ViewerSession {
 
     private static final long CLOCK_HOLDS_MICROS = 60 * Crew.MICROS_A_SECOND;
 
-    private final WebSocket socket = new WebSocket(this, null);
+    private final WebSocketTransport socket = new WebSocketTransport(this, null);
 
     /** 0 while no round trip is under way. */
     private long askedMicros;
@@ -256,7 +256,7 @@ abstract sealed class LanternSession extends ViewerSession {
     /** What a browser waits if the server has not said. */
     private static final long DEFAULT_RETRY_MILLIS = 3000;
 
-    private final EventStream stream = new EventStream(this);
+    private final EventStreamTransport stream = new EventStreamTransport(this);
 
     Stream(CheckingViewer viewer, Backend backend) {
       super(viewer, backend);

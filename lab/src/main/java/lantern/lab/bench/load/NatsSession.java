@@ -8,11 +8,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.wire.HttpTransport;
 import lantern.lab.bench.wire.Splitter;
-import lantern.lab.bench.wire.WebSocket;
+import lantern.lab.bench.wire.WebSocketTransport;
 
 /** NATS over its WebSocket port, where frames are only pieces of a stream. */
 abstract sealed class NatsSession extends ViewerSession {
-  private final WebSocket socket = new WebSocket(this, null);
+  private final WebSocketTransport socket = new WebSocketTransport(this, null);
   private final Splitter operations = new Operations();
 
   private NatsSession(CheckingViewer viewer, Backend backend) {

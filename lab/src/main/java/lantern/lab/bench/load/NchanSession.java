@@ -7,18 +7,18 @@ import java.net.URLEncoder;
 import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.wire.HttpTransport;
 import lantern.lab.bench.wire.Splitter;
-import lantern.lab.bench.wire.WebSocket;
+import lantern.lab.bench.wire.WebSocketTransport;
 
 /** Nchan's WebSocket subscriber. It asks for message ids only in a workload that must resume. */
 final class NchanSession extends ViewerSession {
   private static final int ID_LABEL_BYTES = "id: ".length();
 
-  private final WebSocket socket;
+  private final WebSocketTransport socket;
 
   NchanSession(CheckingViewer viewer, Backend backend) {
     super(viewer, backend);
     boolean resumes = viewer.crew.workload.phases().stream().anyMatch(phase -> phase.away() > 0);
-    socket = new WebSocket(this, resumes ? "ws+meta.nchan" : null);
+    socket = new WebSocketTransport(this, resumes ? "ws+meta.nchan" : null);
   }
 
   @Override

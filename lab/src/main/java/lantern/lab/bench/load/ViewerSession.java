@@ -27,7 +27,7 @@ abstract class ViewerSession implements OpenTls.Ends, HttpTransport.Ends {
   private final @Nullable OpenTls openTls;
   private final @Nullable SSLEngine secureTls;
 
-  private @Nullable Link link;
+  private @Nullable ViewerLink link;
   private boolean closing;
 
   ViewerSession(CheckingViewer viewer, Backend backend) {

@@ -59,7 +59,7 @@ class HttpTransportTest implements HttpTransport.Ends {
               new HttpObjectAggregator(1024),
               new WebSocketServerProtocolHandler(config));
       out = bytes -> server.writeInbound(Unpooled.wrappedBuffer(bytes));
-      var socket = new WebSocket(this, null);
+      var socket = new WebSocketTransport(this, null);
       socket.request("a.example", "/");
       texts.forEach(text -> server.writeAndFlush(new TextWebSocketFrame(text)));
       server.writeAndFlush(new PingWebSocketFrame(Unpooled.copiedBuffer("hi", ISO_8859_1)));
@@ -93,7 +93,7 @@ class HttpTransportTest implements HttpTransport.Ends {
     for (int piece : PIECES) {
       assertEquals(
           List.of("OPEN", "data: a", "data: b", "", "CLOSED"),
-          feed(new EventStream(this), wire, piece));
+          feed(new EventStreamTransport(this), wire, piece));
     }
   }
 
@@ -101,16 +101,16 @@ class HttpTransportTest implements HttpTransport.Ends {
   void aStreamNeedsNoChunks() throws IOException {
     assertEquals(
         List.of("OPEN", "data: a"),
-        feed(new EventStream(this), "HTTP/1.1 200 OK\r\n\r\ndata: a\nda", 3));
+        feed(new EventStreamTransport(this), "HTTP/1.1 200 OK\r\n\r\ndata: a\nda", 3));
   }
 
   @Test
   void aRefusalOpensNothing() {
     String busy = "HTTP/1.1 503 Service Unavailable\r\ncontent-length: 0\r\n\r\n";
-    assertThrows(IOException.class, () -> feed(new EventStream(this), busy, 9));
-    assertThrows(IOException.class, () -> feed(new WebSocket(this, null), busy, 9));
+    assertThrows(IOException.class, () -> feed(new EventStreamTransport(this), busy, 9));
+    assertThrows(IOException.class, () -> feed(new WebSocketTransport(this, null), busy, 9));
     String wrongKey = "HTTP/1.1 101 Switching Protocols\r\nsec-websocket-accept: x\r\n\r\n";
-    assertThrows(IOException.class, () -> feed(new WebSocket(this, null), wrongKey, 9));
+    assertThrows(IOException.class, () -> feed(new WebSocketTransport(this, null), wrongKey, 9));
     assertEquals(List.of(), heard);
   }
 

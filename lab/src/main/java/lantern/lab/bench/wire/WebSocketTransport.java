@@ -14,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A client of RFC 6455. It hands on each frame as it comes, without joining fragments. */
-public final class WebSocket extends HttpTransport {
+public final class WebSocketTransport extends HttpTransport {
   private static final String ACCEPT_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
   private static final int CONTINUATION = 0;
   private static final int TEXT = 1;
@@ -32,7 +32,7 @@ public final class WebSocket extends HttpTransport {
   private final @Nullable String subprotocol;
   private String key = "";
 
-  public WebSocket(Ends ends, @Nullable String subprotocol) {
+  public WebSocketTransport(Ends ends, @Nullable String subprotocol) {
     super(ends);
     this.subprotocol = subprotocol;
   }

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.Map;
 
 /** Reads a response that never ends, in chunks or not, and hands on each of its lines. */
-public final class EventStream extends HttpTransport {
+public final class EventStreamTransport extends HttpTransport {
   private final Splitter lines =
       new Splitter() {
         @Override
@@ -20,7 +20,7 @@ public final class EventStream extends HttpTransport {
 
   private long chunkLeftBytes;
 
-  public EventStream(Ends ends) {
+  public EventStreamTransport(Ends ends) {
     super(ends);
   }
 

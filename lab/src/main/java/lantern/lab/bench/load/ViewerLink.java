@@ -1,7 +1,7 @@
 package lantern.lab.bench.load;
 
 /** A viewer's socket. It tells its {@link ViewerSession} when it connects, reads and closes. */
-sealed interface Link permits DirectLink, ChannelLink {
+sealed interface ViewerLink permits DirectLink, ChannelLink {
   /** Does nothing once the socket is closed. */
   void write(byte[] bytes);
 
