@@ -11,6 +11,7 @@ import java.util.List;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.Link;
+import lantern.base.peer.Network;
 import lantern.base.peer.Pipe;
 import lantern.base.peer.Service;
 
@@ -84,6 +85,20 @@ public final class Wires {
       paths[host.number][other].delayNanos = paths[model.number][other].delayNanos;
       paths[other][host.number].delayNanos = paths[other][model.number].delayNanos;
     }
+  }
+
+  Network networkOf(Program from) {
+    return new Network() {
+      @Override
+      public Link dial(ReplicaId peer, Service service) {
+        return Wires.this.dial(from, peer, service);
+      }
+
+      @Override
+      public String addressOf(ReplicaId peer) {
+        return "machine " + from.host.find(peer).number;
+      }
+    };
   }
 
   Link dial(Program from, ReplicaId peer, Service service) {

@@ -127,6 +127,11 @@ public final class PeerNetwork implements Network, Datagrams {
   }
 
   @Override
+  public String addressOf(ReplicaId peer) {
+    return addresses.asListed(peer);
+  }
+
+  @Override
   public void send(ReplicaId to, byte[] datagram) {
     datagrams.send(to, datagram);
   }

@@ -13,6 +13,7 @@ import lantern.base.config.SmallFiles;
 import lantern.base.topic.Epoch;
 import lantern.node.admin.Json;
 import lantern.replication.fence.FenceMemory;
+import lantern.replication.fence.Place;
 import lantern.replication.fence.Sighting;
 
 /** Keeps a {@link FenceMemory} for the next process. */
@@ -46,10 +47,26 @@ final class FenceFile {
     }
   }
 
-  private record Contents(List<Row> replaced, List<Row> found) {
+  private record PlaceRow(long tenure, String voter, String address) {
+    PlaceRow {
+      requireNonNull(voter);
+      requireNonNull(address);
+    }
+
+    static PlaceRow of(Place it) {
+      return new PlaceRow(it.tenure(), it.voter().name(), it.address());
+    }
+
+    Place toPlace() {
+      return new Place(tenure, new ReplicaId(voter), address);
+    }
+  }
+
+  private record Contents(List<Row> replaced, List<Row> found, List<PlaceRow> places) {
     Contents {
       replaced = List.copyOf(replaced);
       found = List.copyOf(found);
+      places = List.copyOf(places);
     }
   }
 
@@ -69,7 +86,8 @@ final class FenceFile {
       written =
           new FenceMemory(
               contents.replaced.stream().map(Row::toSighting).toList(),
-              contents.found.stream().map(Row::toSighting).toList());
+              contents.found.stream().map(Row::toSighting).toList(),
+              contents.places.stream().map(PlaceRow::toPlace).toList());
     } catch (IOException e) {
       LOG.log(
           Level.WARNING, "cannot read {0}, so it asks its peers which homes were replaced", file);
@@ -85,7 +103,8 @@ final class FenceFile {
     var contents =
         new Contents(
             newest.replaced().stream().map(Row::of).toList(),
-            newest.found().stream().map(Row::of).toList());
+            newest.found().stream().map(Row::of).toList(),
+            newest.places().stream().map(PlaceRow::of).toList());
     try {
       SmallFiles.replace(file, Json.write(contents));
       written = newest;

@@ -54,6 +54,7 @@ public final class Fence implements Endpoint {
   private final Region home;
   private final Topology topology;
   private final Logs logs;
+  private final Network network;
   private final FenceLinks links;
 
   /** When a replica of each tenure last answered or called, if that was lately. */
@@ -82,6 +83,7 @@ public final class Fence implements Endpoint {
     this.home = topology.regionOf(self);
     this.topology = topology;
     this.logs = logs;
+    this.network = network;
     this.links = new FenceLinks(self, topology, network, random, this::inPlaceOf, nowNanos);
     this.tickAtNanos = nowNanos;
   }
@@ -183,7 +185,7 @@ public final class Fence implements Endpoint {
       replace(message.replaced());
       if (call.dialled != null && !call.dialled.equals(home)) {
         hasAnswer = true;
-        find(message);
+        find(message, call.addresses);
       }
     }
     if (!message.isExempt() && memory.endOf(message.tenure()).orElse(null) instanceof Sighting end)
@@ -205,7 +207,7 @@ public final class Fence implements Endpoint {
     hasNews = true;
     own = logs.own(nowNanos);
     if (own.works() && !isReplaced(own.tenure().id()))
-      memory = memory.finding(own.asSighting(home));
+      memory = memory.finding(own.asSighting(home), links.addressesIn(home));
     var answering = links.answering(nowNanos);
     ticks++;
     answering.forEach(call -> heardAtTick.put(requireNonNull(call.heard).tenure(), ticks));
@@ -218,12 +220,12 @@ public final class Fence implements Endpoint {
   }
 
   /** Takes the answer of a replica that was dialled at the address which the config file gives. */
-  private void find(FenceMessage answer) {
+  private void find(FenceMessage answer, Map<ReplicaId, String> addresses) {
     if (!speaksForItsHome(answer)) return;
     var tenure = answer.holding().tenure();
     if (tenure.isOrdered() && !memory.hasFound(tenure.id())) replace(memory.foundOf(answer.home()));
     replacePredecessorsOf(tenure, answer.home());
-    memory = memory.finding(answer.holding().asSighting(answer.home()));
+    memory = memory.finding(answer.holding().asSighting(answer.home()), addresses);
   }
 
   /** One machine that was formed alone, by mistake, does not. */
@@ -275,11 +277,11 @@ public final class Fence implements Endpoint {
         && !memory.hasFound(heard.tenure());
   }
 
-  /** An old machine that is listed again, beside the new ones, stands in nobody's place. */
+  /** It goes by address, so an old machine that is listed again stands in nobody's place. */
   private long inPlaceOf(ReplicaId id) {
     return memory
         .present(topology.regionOf(id))
-        .filter(it -> it.machines().contains(id) || it.machines().stream().noneMatch(topology::has))
+        .filter(it -> memory.stoodAt(it.tenure(), network.addressOf(id)))
         .map(Sighting::tenure)
         .orElse(0L);
   }

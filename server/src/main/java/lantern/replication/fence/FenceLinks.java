@@ -2,6 +2,7 @@ package lantern.replication.fence;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,13 +53,18 @@ final class FenceLinks {
     /** See {@link FenceMessage#inYourPlace}. */
     final long inItsPlace;
 
+    /** Those of the dialled region, as the config file gave them then. */
+    final Map<ReplicaId, String> addresses;
+
     @Nullable FenceMessage heard;
     private @Nullable FenceMessage told;
 
-    private Call(Link link, @Nullable Region dialled, long inItsPlace) {
+    private Call(
+        Link link, @Nullable Region dialled, long inItsPlace, Map<ReplicaId, String> addresses) {
       this.link = link;
       this.dialled = dialled;
       this.inItsPlace = inItsPlace;
+      this.addresses = addresses;
     }
 
     boolean isAnswering(long nowNanos) {
@@ -130,7 +136,7 @@ final class FenceLinks {
       link.close();
       return Optional.empty();
     }
-    var call = calls.computeIfAbsent(link, _ -> new Call(link, null, 0));
+    var call = calls.computeIfAbsent(link, _ -> new Call(link, null, 0, Map.of()));
     call.heard = message;
     return Optional.of(call);
   }
@@ -185,9 +191,18 @@ final class FenceLinks {
   }
 
   private void dial(ReplicaId id) {
+    var region = topology.regionOf(id);
+    var addresses = addressesIn(region);
+    long inItsPlace = inPlaceOf.applyAsLong(id);
     var link = network.dial(id, Service.FENCE);
-    calls.put(link, new Call(link, topology.regionOf(id), inPlaceOf.applyAsLong(id)));
+    // Another thread may have taken up a new file meanwhile.
+    if (!addresses.equals(addressesIn(region))) link.close();
+    calls.put(link, new Call(link, region, inItsPlace, addresses));
     ungreeted.add(calls.get(link));
+  }
+
+  Map<ReplicaId, String> addressesIn(Region region) {
+    return topology.replicas(region).stream().collect(toMap(id -> id, network::addressOf));
   }
 
   private List<Call> to(Region region) {

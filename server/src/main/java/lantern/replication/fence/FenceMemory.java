@@ -1,12 +1,15 @@
 package lantern.replication.fence;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
 
 /**
  * What a replica keeps on disk about homes' tenures.
@@ -15,9 +18,10 @@ import lantern.base.cluster.Region;
  * @param found those that this replica has itself found working, at the addresses in its config
  *     file. The latest comes last. Its order is all that tells an earlier tenure from a later one,
  *     so no clock decides, and no other replica is told.
+ * @param places where the voters of those were found
  */
-public record FenceMemory(List<Sighting> replaced, List<Sighting> found) {
-  public static final FenceMemory NONE = new FenceMemory(List.of(), List.of());
+public record FenceMemory(List<Sighting> replaced, List<Sighting> found, List<Place> places) {
+  public static final FenceMemory NONE = new FenceMemory(List.of(), List.of(), List.of());
 
   /** Past these, the oldest are forgotten. */
   private static final int REPLACED_MAX = 64;
@@ -51,14 +55,41 @@ public record FenceMemory(List<Sighting> replaced, List<Sighting> found) {
     return foundOf(home).reversed().stream().findFirst().filter(it -> !isReplaced(it.tenure()));
   }
 
-  FenceMemory finding(Sighting latest) {
+  boolean stoodAt(long tenure, String address) {
+    return places.stream().anyMatch(it -> it.tenure() == tenure && it.address().equals(address));
+  }
+
+  /** A voter keeps its first address, since a later file may be an old one that was put back. */
+  FenceMemory finding(Sighting latest, Map<ReplicaId, String> addresses) {
+    var next = finding(latest);
+    var added =
+        latest.machines().stream()
+            .filter(id -> addresses.containsKey(id) && !hasPlace(latest.tenure(), id))
+            .map(id -> new Place(latest.tenure(), id, requireNonNull(addresses.get(id))))
+            .toList();
+    if (added.isEmpty() && next.equals(this)) return this;
+    var kept =
+        places.stream()
+            .filter(
+                it ->
+                    next.hasFound(it.tenure())
+                        && (it.tenure() != latest.tenure()
+                            || latest.machines().contains(it.voter())));
+    return new FenceMemory(replaced, next.found, Stream.concat(kept, added.stream()).toList());
+  }
+
+  private boolean hasPlace(long tenure, ReplicaId voter) {
+    return places.stream().anyMatch(it -> it.tenure() == tenure && it.voter().equals(voter));
+  }
+
+  private FenceMemory finding(Sighting latest) {
     var ofHome = foundOf(latest.home());
     if (!ofHome.isEmpty() && ofHome.getLast().equals(latest)) return this;
     var earlier = ofHome.stream().filter(it -> it.tenure() != latest.tenure()).toList();
     var kept = earlier.stream().skip(Math.max(0, earlier.size() + 1 - FOUND_MAX_PER_HOME));
     var others = found.stream().filter(it -> !it.home().equals(latest.home()));
     return new FenceMemory(
-        replaced, Stream.concat(others, Stream.concat(kept, Stream.of(latest))).toList());
+        replaced, Stream.concat(others, Stream.concat(kept, Stream.of(latest))).toList(), places);
   }
 
   /**
@@ -75,10 +106,10 @@ public record FenceMemory(List<Sighting> replaced, List<Sighting> found) {
                 Comparator.comparing((Sighting it) -> it.tenure() != own)
                     .thenComparing(NEWEST_FIRST))
             .limit(REPLACED_MAX);
-    return new FenceMemory(all.toList(), found);
+    return new FenceMemory(all.toList(), found, places);
   }
 
   FenceMemory withNoEndButThatOf(long tenure) {
-    return new FenceMemory(endOf(tenure).stream().toList(), found);
+    return new FenceMemory(endOf(tenure).stream().toList(), found, places);
   }
 }

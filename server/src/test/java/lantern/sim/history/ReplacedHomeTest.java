@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Cursor;
@@ -207,6 +208,31 @@ class ReplacedHomeTest {
     assertFencedInTime(old);
   }
 
+  /** They look like restored backups: their folders are suspect, or have recovered out of reach. */
+  @ParameterizedTest
+  @CsvSource({"true, true, false", "true, false, false", "false, true, false", "true, true, true"})
+  void theFenceOutlastsARollbackOfAnotherRegionsFile(
+      boolean keepsIds, boolean haveRecovered, boolean restartsIt) {
+    create(3, 1);
+    var oldFile = world.topology.copy();
+    loseAndReplace(keepsIds);
+    Runnable mend = haveRecovered ? world.isolate(old) : () -> {};
+    old.forEach(it -> it.revert(it.snapshot()));
+    old.forEach(Machine::start);
+    world.runFor(ofSeconds(10));
+    mend.run();
+    assertFencedInTime(old);
+
+    far.getFirst().takeOldFile(oldFile, old);
+    if (restartsIt) far.getFirst().kill().start();
+    world.runFor(ofSeconds(15));
+    assertFencedInTime(old);
+    far.getFirst().takeNewFile();
+
+    assertFencedInTime(old);
+    assertUndisturbedFor(ofSeconds(2));
+  }
+
   @Test
   void aRegionRemembersItThroughARestartWhileTheNewHomeIsDown() {
     create(3, 1);
@@ -385,6 +411,21 @@ class ReplacedHomeTest {
     world.in(home).forEach(it -> assertFalse(isFenced(it)));
   }
 
+  @Test
+  @KnownBug("unheard-home-is-not-fenced")
+  void aReplacementThatNoRegionEverSawIsFencedOnceItIsReplaced() {
+    create(3, 1);
+    old.forEach(Machine::cutPower);
+    var unseen = new Replacement(world, home, true);
+    var mend = world.cut(unseen.fresh, far);
+    unseen.carryOut();
+    replace(true);
+
+    mend.run();
+
+    assertFencedInTime(unseen.fresh);
+  }
+
   /** Its machines are in no file but their own, though they can call the other regions. */
   @Test
   void aDrillOfTheGuideFencesNobody() {
@@ -405,7 +446,7 @@ class ReplacedHomeTest {
     var folder = machine.kill().snapshot();
     var ended = folder.fence().found().stream().filter(it -> it.home().equals(home)).toList();
     assertEquals(1, ended.size());
-    var drilled = new FenceMemory(ended, List.of());
+    var drilled = new FenceMemory(ended, List.of(), List.of());
 
     machine.restore(new Machine.Snapshot(folder.files(), folder.births(), 0, drilled));
 
