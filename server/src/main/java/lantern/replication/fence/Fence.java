@@ -151,7 +151,7 @@ public final class Fence implements Endpoint {
   public Optional<String> trouble() {
     if (!isFenced) return Optional.empty();
     return Optional.of(
-        "it is fenced: %s was formed again with `lantern form --accept-loss`, and this folder holds the home that was replaced. Stop this replica, and keep the folder if you want its events. To use the machine again, start it on an empty folder, with today's config file"
+        "it is fenced: %s was formed again with `lantern form --accept-loss`, and this folder holds the home that was replaced. Stop this replica, and keep the folder if you want its events. To use the machine again, start it on an empty folder, with today's config file. If it is a backup that you restore, mark it, start it at an address of the new home, and give all the home's replicas their old ids in every file"
             .formatted(home));
   }
 

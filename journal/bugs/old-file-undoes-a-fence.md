@@ -1,0 +1,20 @@
+# An old config file in another region undid a fence
+
+**Found by** a model that tested the fence on real processes, before its release.
+
+**How it showed.** An old home had recovered in a new epoch while it was cut off, and was then fenced. Another region had the previous config file for 15 s. Within 3 s the old home was ready again, for good. It acknowledged 158 events that were lost in one run, and 475 in another.
+
+**Cause.** A copy is taken back if it may be a backup and stands where the new home stood. The place went by id, so the old file made the old machine that place.
+
+| Option | Outcome |
+|---|---|
+| Stop taking another epoch as a sign of a restore | Not enough. An old machine whose folder is suspect is fenced before it recovers, and so stays suspect |
+| Ask for a mark that is made after the fence | Sound, but a restore would need a second stop, on every replica that had copied the backup |
+| Never take a copy back | Sound, but the only backup of a home could not be used |
+| Go by address | Chosen. No message changes, and it replaces the guess from ids |
+
+**Fix.** Each replica keeps the address at which it first found each voter of a tenure. It offers that tenure's place only when it dials one of those.
+
+**Test.** `ReplacedHomeTest.theFenceOutlastsARollbackOfAnotherRegionsFile`, and a mutant.
+
+**What remains.** An old machine that looks restored is still taken back at an address that a replica has for the new home. That takes a DNS name that is pointed back at it. Or the new home reuses one old address, and a region that missed the new file finds it there, and so takes its file's other addresses for the new home's too.
