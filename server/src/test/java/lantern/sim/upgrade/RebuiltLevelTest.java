@@ -1,5 +1,6 @@
 package lantern.sim.upgrade;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -50,7 +51,7 @@ class RebuiltLevelTest {
     var revoker = new Revoker(world);
 
     var holder = revoker.hold(Offboarding.token("ana", null, 0), List.of(home));
-    world.runFor(ofSeconds(120));
+    world.runFor(ofMinutes(2));
 
     assertEquals(0, holder.uses);
   }
