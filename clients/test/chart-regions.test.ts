@@ -9,6 +9,7 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { end, LAUNCHER, ROOT, until } from './cluster.ts';
 import { Containers } from './containers.ts';
+import { sendPulse } from './outbox-rig.ts';
 import { find, type Manifest, Pod, render, type Stores, secretOf } from './pods.ts';
 import { Postgres } from './postgres.ts';
 import { output } from './programs.ts';
@@ -75,6 +76,7 @@ test("the chart's two regions", async (t) => {
       server.on('error', () => client.destroy()).pipe(client);
     }).listen(8443, containers.address(`lisbon-clients.${domain('lisbon')}`));
     await once(service.unref(), 'listening');
+    sendPulse(t, postgres.url);
     const relay = start('relay', JSON.parse(relays));
     t.after(() => end(relay.main.child));
     await start(gatewayHost, find(sydney.manifests, 'Deployment')).ready();

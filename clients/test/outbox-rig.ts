@@ -47,7 +47,7 @@ export function soon(what: string, holds: () => unknown, limitMs = 15_000): Prom
  * Sends the pulse until the test ends. It keeps no connection, which a restore would have to wait
  * for. It soon repeats a call that failed, as the first ones do until a relay has made the function.
  */
-function sendPulse(t: TestContext, connectionString: string): void {
+export function sendPulse(t: TestContext, connectionString: string): void {
   let hasEnded = false;
   const pulse = async () => {
     if (hasEnded) return;
