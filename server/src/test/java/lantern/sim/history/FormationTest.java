@@ -147,6 +147,22 @@ class FormationTest {
     assertRefusesFor(ofSeconds(10), first);
   }
 
+  /** The delays cover a whole round of the roll call, so in most the order comes first. */
+  @Test
+  void norDoesItStartAHistoryJustBeforeTheCall() {
+    for (int offMillis = 2000; offMillis < 2500; offMillis += 125) {
+      create(Settings.of(3));
+      form();
+      first.wipe();
+      world.runFor(ofMillis(offMillis));
+
+      formAlone(first);
+
+      assertRefusesFor(ofSeconds(3), first);
+      assertEquals(0, first.logs.get(lane(0)).last().position());
+    }
+  }
+
   /** The manual leaves this to the operator: such a machine is a region of one that may grow. */
   @Test
   void butOneThatIsOrderedToFormOutOfReachAcknowledgesUntilItHasItsRegionsFile() {
