@@ -400,6 +400,27 @@ class StrayTest {
     assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
   }
 
+  /** It has then heard a neighbour, and no rival, so only its own disk says that it was stopped. */
+  @Test
+  void norAfterARestartBesideAnEmptyNeighbour() {
+    create(Settings.of(3));
+    world.settle();
+    stray.wipe();
+    runAlone(ofSeconds(5));
+    long position = last(stray).position();
+    stray.start();
+    var empty = rest.getFirst();
+    world.runFor(ofSeconds(3)).isolate(List.of(stray, empty));
+
+    stray.kill();
+    empty.wipe().start();
+    stray.start();
+    world.runFor(ofSeconds(10));
+
+    assertTrue(last(stray).position() <= position);
+    assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
+  }
+
   @Test
   void aCopyThatRanAloneDoesNotStopARegionOfOne() {
     create(Settings.of(3));
