@@ -226,6 +226,23 @@ class RestoreTest {
     assertNotEquals(lost.epoch(), firstAcknowledged().epoch());
   }
 
+  /** The first answer is enough for the fence, but only the slower region knows of the loss. */
+  @Test
+  void evenIfARegionThatMissedTheLostEventAnswersFirst() {
+    begin(3, 1, 1);
+    var snapshots = home.stream().map(Machine::snapshot).toList();
+    world.cut(world.in(1), world.in(2));
+    var mend = world.cut(world.in(1), home);
+    var lost = store();
+    world.runFor(ofSeconds(1)).judge.historyIsLost = true;
+    var slow = world.in(2).getFirst();
+    home.forEach(it -> world.wires.path(slow, it).extraNanos = ofMillis(600).toNanos());
+    for (int i = 0; i < home.size(); i++) home.get(i).cutPower().restoreBlocks(snapshots.get(i));
+    mend.run();
+
+    assertNotEquals(lost.epoch(), firstAcknowledged().epoch());
+  }
+
   @Test
   void aReplicaFromBeforeTheLossStartsOverHoweverFarBehindItIs() {
     beginWithLittleMemory();
