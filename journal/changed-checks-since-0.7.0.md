@@ -84,3 +84,21 @@ No product code was changed for this, and nothing was run. The manual says that 
 | `reverted-replica-gives-numbers-again`, `drill-folders-take-publishes` | They stand. A refusal would let one replica of three stop a home |
 | `future-cursor-is-reached` | It stands while clients build cursors from an epoch and a number |
 | `revert-repeats-tls-nonces`, `eventsource-2-skips`, `future-iat-works-later`, `old-backend-fools-the-pulse` | They stand |
+
+## A second reading, to 744f70aa
+
+Another model, which wrote none of them, read the later changes, and parts of 7fddf323, 210ef5d2 and 1b8a4cd6. It ran nothing.
+
+**`Formation.giveUpLeftovers`, as of 744f70aa, can delete acknowledged events.** A home can rightly have lanes of different roots, [as one that 0.5.0 and 0.6.0 formed together does](forming-on-an-order.md). Restore it as the guide says, from one backup beside empty folders. Every lane is then a lone copy. Once a lane with a root works, each lane of another root, or of none, that has yet to recover is erased. Before, it waited with its data. [Nearly this rule was once rejected](bugs/lanes-of-two-formations.md) for that reason. A home of one root is safe. A sound rule would give up only a root that has already given way in another lane.
+
+| Change | Verdict |
+|---|---|
+| `RelayJudge`, `old-machine-displaces-a-link` | **Weaker,** and added after a seed failed, with no fix. For 500 ms after any datagram from an old machine, `Crossings` sees none from the new one to that process. `WanLink` drops only those of the former session, which may be the old machine's. So datagrams that were taken go unjudged too, as first or second copies, for as long as the old machine sends. Only promise 4 is affected, in worlds with old machines. No marked test shows the bug |
+| `ReplacedHomeTest`, the rollback of a file | **Weaker in one of four cases.** With other ids, what follows putting the file right is now only in a marked test. So CI no longer asks that the fence holds then |
+| `TabVersionsTest` | Stricter: a marked test is now a plain one. Its comment still says 10 s |
+| The three tests for mutants, in `FormationTest`, `StrayTest` and `RestoreTest` | As strict. The mutations are the same, the former tests stay, and each new one asserts an outcome that a client sees |
+| The mutant of `giveUp` | As strict. It now disables both callers, and the later one has a mutant of its own |
+| `Strays`, `FenceFileTest`, `HttpTransportTest`, the chart's pulse | As strict. Only set-up or names changed |
+| `HealthTest` and `RebuiltLevelTest` in 1b8a4cd6 | Stricter than just before. `HealthTest` is still weaker than in 0.7.0, as said above |
+| Presence | No way was seen to unlist a member early. But steps of 2 s round the least stored time up from 5 s to 6, past the 5 s for which a new leader listens. One election can renew it, against the comment on `storedSeconds`. If the leader dies just before a member lapses, the worst stay is about 46 s, and not the listed 42 |
+| The fence's addresses, `CondemnedEpochs`, `Origin` | No loss or wrong answer was seen, beyond those that their entries leave open |
