@@ -89,7 +89,7 @@ No product code was changed for this, and nothing was run. The manual says that 
 
 Another model, which wrote none of them, read the later changes, and parts of 7fddf323, 210ef5d2 and 1b8a4cd6. It ran nothing.
 
-**`Formation.giveUpLeftovers`, as of 744f70aa, can delete acknowledged events.** A home can rightly have lanes of different roots, [as one that 0.5.0 and 0.6.0 formed together does](forming-on-an-order.md). Restore it as the guide says, from one backup beside empty folders. Every lane is then a lone copy. Once a lane with a root works, each lane of another root, or of none, that has yet to recover is erased. Before, it waited with its data. [Nearly this rule was once rejected](bugs/lanes-of-two-formations.md) for that reason. A home of one root is safe. A sound rule would give up only a root that has already given way in another lane.
+**`Formation.giveUpLeftovers`, as of 744f70aa, can delete acknowledged events.** A home can rightly have lanes of different roots, [as one that 0.5.0 and 0.6.0 formed together does](forming-on-an-order.md). Restore it as the guide says, from one backup beside empty folders. Every lane is then a lone copy. Once a lane with a root works, each lane of another root, or of none, that has yet to recover is erased. Before, it waited with its data. [Nearly this rule was once rejected](bugs/lanes-of-two-formations.md) for that reason. A home of one root is safe. A sound rule would give up only a root that has already given way in another lane. It has since been narrowed to that, with no test of a home of several roots.
 
 | Change | Verdict |
 |---|---|

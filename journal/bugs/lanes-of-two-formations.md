@@ -26,6 +26,8 @@ That seed failed beside 649, with "a cursor has an epoch of its lane". The fault
 
 **Cause.** A copied folder gives up its other lanes of a lost formation only if every neighbour has said that it lacks them. That was asked once, as the first lane gave way. With a neighbour out of reach just then, the folder kept lanes of two formations for good. Its neighbours would neither take the old lane nor start a new one beside it.
 
-**Fix.** It is asked again at each tick, against the root of a lane that works. A home with no root, or of one replica, gives nothing up this way.
+**A wrong fix.** At first each tick gave up every lone copy whose root was not that of a working lane. A second reader saw that this erases sound lanes, when a home of several roots is restored from one backup.
+
+**Fix.** It is asked again at each tick, only for the root that has given way here, and while a lane of another root works. A restart forgets that root, and the lane then waits with its data.
 
 **Test.** `FormationTest#aCopyOfAnEarlierFormationGoesThoughANeighbourWasOutOfReach`.

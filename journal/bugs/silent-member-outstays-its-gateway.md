@@ -19,6 +19,6 @@ This bug is open only across a change of leader.
 | Report a member as lost after 7 s | Taken. It ends the case with no election. A client has 2 s to answer its ping before that costs a note to the leader |
 | Steps of 2 s for a member whose sender is quiet | Taken. It ends seed 4's case. A dead gateway's rooms are stored 12 times as its members fade, and not 5. That was not timed |
 
-**What is left.** By the code, 7 s of silence, up to 1 s until the port looks, 32 s of lapse and 2 s of rounding.
+**What is left.** By the code, 7 s of silence, up to 1 s until the port looks, 32 s of lapse and 2 s of rounding. An election in the member's last seconds adds up to 6 s, since no less is ever stored.
 
 **Tests.** In `TabVersionsTest`, `aSilentMemberGoesInTimeThoughItsGatewayDies` and the next pass. The one after them is marked.

@@ -31,6 +31,9 @@ final class Formation {
   /** The replicas that the config file listed when the order was waived, or else none. */
   private List<ReplicaId> waivedFor = List.of();
 
+  /** Of the last lane here that gave way to another formation. */
+  private @Nullable Lineage lostRoot;
+
   private @Nullable Order order;
   private boolean isOrderCleared;
   private boolean hasAskedForOrder;
@@ -146,17 +149,22 @@ final class Formation {
    * elected.
    */
   void giveUp(Lineage root, long nowNanos) {
+    lostRoot = root;
     giveUpLoneCopies(root::equals, nowNanos);
   }
 
-  /** The same later, since a neighbour may have been out of reach at that moment. */
+  /**
+   * The same later, since a neighbour may have been out of reach at that moment. A root that merely
+   * differs is not lost: the lanes of one home can have several.
+   */
   private void giveUpLeftovers(long nowNanos) {
+    if (!(lostRoot instanceof Lineage lost)) return;
     if (host.neighbours.isEmpty() || groups.stream().noneMatch(it -> it.rivals.isLoneCopy()))
       return;
     working()
         .map(Formation::rootOf)
-        .filter(root -> !root.equals(Lineage.NONE))
-        .ifPresent(root -> giveUpLoneCopies(other -> !other.equals(root), nowNanos));
+        .filter(root -> !root.equals(Lineage.NONE) && !root.equals(lost))
+        .ifPresent(_ -> giveUpLoneCopies(lost::equals, nowNanos));
   }
 
   private void giveUpLoneCopies(Predicate<Lineage> isLost, long nowNanos) {

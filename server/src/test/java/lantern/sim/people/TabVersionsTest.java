@@ -150,7 +150,7 @@ class TabVersionsTest {
     requireAStayWithRetention(ofSeconds(1));
   }
 
-  /** Its port would have called it lost after 10 s. */
+  /** Its port calls it lost after 7 s, so the leader has heard of that. */
   @Test
   void aSilentMemberGoesInTimeThoughItsGatewayDies() {
     open(Settings.of(3));
