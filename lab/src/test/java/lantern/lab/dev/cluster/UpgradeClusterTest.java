@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,6 +37,7 @@ class UpgradeClusterTest {
       var upgraded = cluster.replica("lisbon-1");
       copySampleTo(upgraded.data());
       cluster.start();
+      Await.until("the copy's new epoch", () -> hasLeftTheSamplesEpoch(upgraded));
       assertHasEveryEvent(upgraded);
       String status = inspector.run(LISBON, "status").output();
       assertTrue(
@@ -62,6 +64,17 @@ class UpgradeClusterTest {
     Files.createDirectories(data.getParent());
     try (var files = Files.walk(SAMPLE)) {
       for (Path file : files.toList()) Files.copy(file, data.resolve(SAMPLE.relativize(file)));
+    }
+  }
+
+  /** A replica whose home has no majority is ready too, and serves what it has. */
+  private static boolean hasLeftTheSamplesEpoch(ReplicaProcess replica) {
+    var url = replica.clientUrl().resolve("/v1/history?topic=lisbon/acme/roadmap");
+    try (var body = url.toURL().openStream()) {
+      String cursor = Json.read(body.readAllBytes(), JsonNode.class).get("cursor").asText();
+      return !Files.readString(SAMPLE.resolve("cursors")).contains(cursor);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
