@@ -23,6 +23,10 @@ The folder's floor is raised after the record of what is in force has been saved
 
 Scenarios used to get old logs by running a release of level 2. They now drop proposals of settings, or store notices that get no row in the register. The sample folders are what released servers really wrote.
 
+## The upgrade from 0.7.0
+
+`scripts/upgrade-run` passed at e1bbe58b, on a saturated machine. It upgraded, took that back, upgraded again and finished. 1,373,984 events were acknowledged and 12,365,077 delivered, with no failed publish and no reset.
+
 ## What was kept
 
 - The answer to `LevelQuestion`, the greeting's retired fields, and a flag in a replica's status, all of which 0.7.0 reads.

@@ -29,7 +29,9 @@ async function sample({ pid, admin }) {
     atSeconds: performance.now() / 1000,
     busySeconds: (+user + +system) / TICKS_PER_SECOND,
   };
-  const text = await (await fetch(`http://${admin}/metrics`)).text();
+  const text = await (
+    await fetch(`http://${admin}/metrics`, { headers: { connection: 'close' } })
+  ).text();
   const series = [...text.matchAll(/^lantern_(\S+) (\S+)$/gm)];
   return { ...used, metrics: Object.fromEntries(series.map(([, name, value]) => [name, +value])) };
 }
