@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Runs replicas on loopback, each sized for 8 GiB, until the calling script ends.
-# LANTERN names another build to run them with, and LANES how many each home has.
+# LANTERN names another build to run them with, and LANES how many each home has (2).
 
 "${LANTERN:=./lantern}" --version
 "$LANTERN" prepare 2>/dev/null || echo "No ahead-of-time cache" # Version 0.1 has none.
@@ -29,7 +29,7 @@ use_tokens_and_tls() {
 configure() {
   local region i port=$((10000 + RANDOM % 200 * 30)) # Below the ports that connections take.
   printf '%s\n' 'cluster: bench' "auth: $auth" "client_tls: $client_tls" "peer_tls: $peer_tls" \
-    "retention: ${RETENTION:-10m}" ${LANES:+"lanes: $LANES"} 'regions:'
+    "retention: ${RETENTION:-10m}" "lanes: ${LANES:-2}" 'regions:'
   for region; do
     echo "  ${region%:*}:"
     for ((i = 0; i < ${region#*:}; i++, port += 3)); do

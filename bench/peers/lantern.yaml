@@ -1,4 +1,5 @@
 cluster: bench
+lanes: 2
 auth: none
 client_tls: none
 peer_tls: none

@@ -31,9 +31,9 @@ export class Cluster {
 
   static async start(...flags: string[]): Promise<Cluster> {
     const folder = mkdtempSync(join(tmpdir(), 'lantern-clients-'));
-    const dev = spawn(LAUNCHER, ['dev', '--port', '0', '--data', join(folder, 'dev'), ...flags], {
-      stdio: ['ignore', 'pipe', 'inherit'],
-    });
+    // With eight, every replica of a small region leads, so any that a test harms is a leader.
+    const words = ['dev', '--port', '0', '--lanes', '8', '--data', join(folder, 'dev'), ...flags];
+    const dev = spawn(LAUNCHER, words, { stdio: ['ignore', 'pipe', 'inherit'] });
     for await (const line of createInterface(dev.stdout)) {
       const url = /^Ready: (\S+)/.exec(line)?.[1];
       if (!url) continue;

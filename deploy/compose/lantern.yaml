@@ -1,4 +1,5 @@
 cluster: first-try
+lanes: 2
 auth: none
 client_tls: none
 peer_tls: none

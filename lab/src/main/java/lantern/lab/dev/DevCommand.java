@@ -13,11 +13,13 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lantern.base.access.Authority;
+import lantern.base.cluster.LaneCounts;
 import lantern.base.config.Notation;
 import lantern.node.cli.Subcommand;
 import picocli.CommandLine.Command;
@@ -42,6 +44,16 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
 
   @Option(names = "--replicas", paramLabel = "N", description = "Replicas in each region.")
   private int replicas = 3;
+
+  @Option(
+      names = "--lanes",
+      paramLabel = "N",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Lanes in each home: 1, 2, 4 or 8. Default: those of the data, or "
+              + LaneCounts.RECOMMENDED
+              + ".")
+  private Optional<Integer> lanes = Optional.empty();
 
   @Option(names = "--gateways", paramLabel = "N", description = "Gateways in each region.")
   private int gateways;
@@ -106,6 +118,7 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
     try (var folder = DevFolder.claim(plan.folder())) {
       if (fresh) folder.forgetEarlierRuns();
       folder.requireLayout(plan);
+      plan = plan.withSetting("lanes", Integer.toString(folder.settleLanes(lanes)));
       if (auth) createKey(plan.folder().resolve(KEY_FILE));
       try (var cluster = new DevCluster(plan);
           var control = new ControlServer(cluster, port)) {
@@ -125,6 +138,8 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new DevException("--retention: " + e.getMessage());
     }
+    if (lanes.isPresent() && !LaneCounts.ALLOWED.contains(lanes.get()))
+      throw new DevException("--lanes: expected 1, 2, 4 or 8");
     var plan =
         DevLayout.of(data, List.of(regions.split(",", -1)), replicas)
             .withGateways(gateways)

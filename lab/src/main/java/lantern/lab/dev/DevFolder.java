@@ -10,14 +10,17 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import lantern.base.cluster.LaneCounts;
 
 /** A dev cluster's folder, held by one process at a time. */
 final class DevFolder implements AutoCloseable {
   private static final String LOCK = "dev.lock";
   private static final String URL = "dev.url";
   private static final String LAYOUT = "dev.layout";
+  private static final String LANES = "dev.lanes";
   private static final String NAME = "dev.name";
 
   private final Path path;
@@ -80,6 +83,23 @@ final class DevFolder implements AutoCloseable {
     if (!found.equals(wanted))
       throw new DevException(
           path + " holds the data of " + found + ". Add --fresh to delete it, or choose --data");
+  }
+
+  /** The data's count of lanes, or that of a new cluster. Data with no record of one has eight. */
+  int settleLanes(Optional<Integer> wanted) throws IOException {
+    var file = path.resolve(LANES);
+    if (!Files.exists(path.resolve("data")))
+      replace(file, wanted.orElse(LaneCounts.RECOMMENDED).toString());
+    int found =
+        Files.exists(file)
+            ? Integer.parseInt(Files.readString(file).strip())
+            : LaneCounts.UNSTATED.usual();
+    if (wanted.orElse(found) == found) return found;
+    throw new DevException(
+        path
+            + " holds homes with --lanes "
+            + found
+            + ". Add --fresh to delete them, or choose --data");
   }
 
   void announce(URI controlUrl) throws IOException {

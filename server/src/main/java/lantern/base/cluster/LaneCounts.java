@@ -3,6 +3,7 @@ package lantern.base.cluster;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * How many lanes each home has. The count decides which lane holds a topic, so it never changes
@@ -14,6 +15,11 @@ import java.util.Map;
 public record LaneCounts(int usual, Map<Region, Integer> exceptions, ColumnOrder order) {
   /** What a config file means if it says nothing, and all that releases before 0.6.0 know. */
   public static final LaneCounts UNSTATED = each(Topology.LANES_PER_HOME);
+
+  public static final Set<Integer> ALLOWED = Set.of(1, 2, 4, 8);
+
+  /** What a new cluster's file is given. See journal/how-many-lanes.md. */
+  public static final int RECOMMENDED = 2;
 
   public LaneCounts(int usual, Map<Region, Integer> exceptions) {
     this(usual, exceptions, ColumnOrder.NONE);

@@ -97,7 +97,8 @@ final class ConfigReader {
   }
 
   private static int laneCount(Setting count) {
-    if (!count.text().matches("[1248]")) throw count.mistake("expected 1, 2, 4 or 8");
+    if (LaneCounts.ALLOWED.stream().noneMatch(it -> count.text().equals(it.toString())))
+      throw count.mistake("expected 1, 2, 4 or 8");
     return Integer.parseInt(count.text());
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import lantern.base.cluster.LaneCounts;
 import lantern.base.config.ConfigException;
 import lantern.base.config.Notation;
 
@@ -17,6 +18,8 @@ final class FirstConfig {
   private static final String SETTINGS =
       """
       cluster: lantern-%08x
+      # A home's count can never change once it has formed.
+      lanes: %d
       retention: 10m
       max_hold: 30m
       drain: 20s
@@ -28,7 +31,8 @@ final class FirstConfig {
       """;
 
   private final StringBuilder text =
-      new StringBuilder(SETTINGS.formatted(ThreadLocalRandom.current().nextInt()));
+      new StringBuilder(
+          SETTINGS.formatted(ThreadLocalRandom.current().nextInt(), LaneCounts.RECOMMENDED));
   private final Map<String, Integer> countByHost = new HashMap<>();
 
   private FirstConfig() {}

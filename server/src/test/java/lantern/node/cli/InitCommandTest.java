@@ -59,6 +59,17 @@ class InitCommandTest {
   }
 
   @Test
+  void aNewClusterHasTwoLanesAndAFileWithNoCountKeepsItsEight() throws IOException {
+    init();
+    assertEquals(2, Config.load(dir.resolve("local-1/lantern.yaml")).lanes().usual());
+    Files.writeString(dir.resolve("lantern.yaml"), read("lantern.yaml").replace("lanes: 2\n", ""));
+
+    assertEquals(0, init());
+
+    assertEquals(8, Config.load(dir.resolve("local-1/lantern.yaml")).lanes().usual());
+  }
+
+  @Test
   void aPublicKeyReachesEveryFolder() throws IOException {
     init();
     Files.copy(dir.resolve("ca.pem"), dir.resolve("pub.pem"));

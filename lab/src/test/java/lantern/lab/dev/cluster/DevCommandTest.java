@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import lantern.base.config.Config;
 import lantern.lab.dev.Jvm;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -44,6 +45,25 @@ class DevCommandTest {
     assertRefused("resume lisbon-1", "no dev cluster is ready");
     assertRefused("--regions lisbon --replicas 3 --port 0", "holds the data of lisbon x 1");
     assertTrue(publish(awaitClientUrl(dev(ONE_REPLICA))).contains("\"seq\":2"));
+  }
+
+  @Test
+  void aNewClusterHasTwoLanesAndOldDataKeepsItsEight() throws Exception {
+    var config = folder.resolve("lisbon.yaml");
+    var old = dev(ONE_REPLICA + " --lanes 8");
+    assertTrue(publish(awaitClientUrl(old)).contains("\"seq\":1"));
+    killAndAwaitChildren(old);
+    Files.delete(folder.resolve("dev.lanes")); // As 0.7.0 left the folder.
+
+    assertRefused(ONE_REPLICA + " --lanes 2", "holds homes with --lanes 8");
+    assertRefused(ONE_REPLICA + " --lanes 3", "expected 1, 2, 4 or 8");
+    var again = dev(ONE_REPLICA);
+    assertTrue(publish(awaitClientUrl(again)).contains("\"seq\":2"));
+    assertEquals(8, Config.load(config).lanes().usual());
+    killAndAwaitChildren(again);
+
+    assertTrue(publish(awaitClientUrl(dev(ONE_REPLICA + " --fresh"))).contains("\"seq\":1"));
+    assertEquals(2, Config.load(config).lanes().usual());
   }
 
   @Test
