@@ -46,6 +46,7 @@ The plan was for a rebooted voter to ask the other regions first. A recovery mos
 
 - The offer to take a copy back was at first a flag. A replica that had missed a second replacement then offered it to the very home that it had found. Random seeds caught that. The offer now names the tenure, and counts only if that has not ended.
 - "Where the new home stood" at first went by id. [An old config file then undid the fence](bugs/old-file-undoes-a-fence.md).
+- "Restored" at first meant suspect, or in a new epoch. An old machine that had been suspended is both, so it escaped if the new home's names were pointed at it. Now the folder must have been opened as a copy, and the file `fence` keeps that until a region takes it for the home.
 - A restored folder at first forgot what it had found, as well as what was replaced. A region that was restored, and away during the order, could then never fence. Only the second list can do harm.
 - A new home at first refused old machines only once another region had taken it up. It knows its predecessors sooner.
 - A gateway that had moved to the new home went back to a spare link, which still led to an old machine that was cut off. Random seeds caught that too. It now drops its spares when it crosses epochs.
@@ -53,8 +54,6 @@ The plan was for a rebooted voter to ask the other regions first. A recovery mos
 
 ## What it does not end
 
-An old home that no region remembers. One seed emptied each of the other region's disks in turn during the outage, and had that region down during the order. Its copies still showed the old home. Going by those would let a replica with an empty folder and a stale file fence a sound home, so that was left.
-
-[A replacement that no region ever heard](bugs/unheard-home-is-not-fenced.md).
+An old home that no region remembers is not fenced for good. One seed emptied each of the other region's disks in turn during the outage, and had that region down during the order. Its copies still showed the old home. Going by those would let a replica with an empty folder and a stale file fence a sound home. It only [stands aside](bugs/unheard-home-is-not-fenced.md), as does a replacement that no region ever heard.
 
 `old-image-loses-publishes`. The image has its region's own tenure, and differs only in its voters. Another region could tell it that more voters are working, but it would say the same to a home that was restored from before it grew.

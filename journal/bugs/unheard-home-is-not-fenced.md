@@ -1,6 +1,4 @@
-# A replacement that no region heard is never fenced
-
-**Open**, as `unheard-home-is-not-fenced`.
+# A replacement that no region heard was never fenced
 
 **Found by** a model that tested the fence on real processes.
 
@@ -8,6 +6,10 @@
 
 **Cause.** A region fences the tenures that it has found, and those that a new home names. Nobody had seen this one.
 
-**Why it is not fixed.** The region is called by an ordered tenure that it has never found, and that names no predecessor. It sees just the same if that is the newest home, formed out of reach, and its own file is stale. To fence the caller would then stop the sound home for good. Only wall clocks tell the two apart, and [those were rejected](../fencing-a-replaced-home.md#which-of-two-tenures-is-the-later). A fix needs a fact from the operator, such as an order that names the tenure to end.
+**Why it stayed open.** The region is called by an ordered tenure that it has never found, and that names no predecessor. It sees just the same if that is the newest home, formed out of reach, and its own file is stale. We looked for a fact that tells the two apart, and found only wall clocks.
 
-**Test.** `ReplacedHomeTest.aReplacementThatNoRegionEverSawIsFencedOnceItIsReplaced`, which is marked.
+**Fix.** The two need not be told apart if stopping can be undone. Such a home [stands aside](../../design/fence.md#standing-aside) until a region's file lists it. The price is that the newest home stops too, if it was formed out of reach, no region has its file, and an earlier replacement works. Its events could not have left it then.
+
+We also weighed stopping whenever one region disagrees. One stale file would then stop both homes, so any region that lists a home keeps it going.
+
+**Tests.** `ReplacedHomeTest.aReplacementThatNoRegionEverSawIsFencedOnceItIsReplaced` and `aHomeThatStoodAsideForAStaleFileGoesOnOnceThatIsPutRight`. The second sets `isMissingFromFiles`, which lets `FenceJudge` accept that the newest home stands aside. No random world sets it.

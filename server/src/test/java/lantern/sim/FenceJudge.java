@@ -73,6 +73,7 @@ final class FenceJudge implements Watcher {
       // A backup of a replaced home waits to be taken back, and so do those who copy from it.
       require(
           !isFenced
+              || (machine.isMissingFromFiles && !process.replica.fence().isReplaced(tenure))
               || (tenure != had.getLast()
                   && world.in(machine.region).stream().anyMatch(it -> it.wasRestored)),
           "a sound home is never fenced");

@@ -90,6 +90,9 @@ public final class Machine extends Host {
   /** It runs without {@code --form}, whatever the others do. */
   boolean awaitsOrder;
 
+  /** The script withholds the file that lists it from every other region, so it may stand aside. */
+  public boolean isMissingFromFiles;
+
   FenceMemory fenceOnDisk = FenceMemory.NONE;
 
   private final List<Runnable> waitingForDisk = new ArrayList<>();
@@ -143,7 +146,7 @@ public final class Machine extends Host {
       process = new Instance(this);
       process.replica.copyAges().recall(copyAges);
       process.replica.notes().recall(notes);
-      process.replica.fence().recall(fenceOnDisk, nowNanos());
+      process.replica.fence().recall(fenceOnDisk, process.disk.wasCopy(), nowNanos());
     } catch (IOException refusal) {
       world.trace(this + " refuses its folder: " + refusal.getMessage());
       world.count("starts refused");

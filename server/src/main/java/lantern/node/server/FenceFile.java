@@ -13,6 +13,7 @@ import lantern.base.config.SmallFiles;
 import lantern.base.topic.Epoch;
 import lantern.node.admin.Json;
 import lantern.replication.fence.FenceMemory;
+import lantern.replication.fence.Footing;
 import lantern.replication.fence.Place;
 import lantern.replication.fence.Sighting;
 
@@ -62,8 +63,10 @@ final class FenceFile {
     }
   }
 
-  private record Contents(List<Row> replaced, List<Row> found, List<PlaceRow> places) {
+  private record Contents(
+      List<Row> replaced, List<Row> found, List<PlaceRow> places, Footing footing) {
     Contents {
+      requireNonNull(footing);
       replaced = List.copyOf(replaced);
       found = List.copyOf(found);
       places = List.copyOf(places);
@@ -87,7 +90,8 @@ final class FenceFile {
           new FenceMemory(
               contents.replaced.stream().map(Row::toSighting).toList(),
               contents.found.stream().map(Row::toSighting).toList(),
-              contents.places.stream().map(PlaceRow::toPlace).toList());
+              contents.places.stream().map(PlaceRow::toPlace).toList(),
+              contents.footing);
     } catch (IOException e) {
       LOG.log(
           Level.WARNING, "cannot read {0}, so it asks its peers which homes were replaced", file);
@@ -104,7 +108,8 @@ final class FenceFile {
         new Contents(
             newest.replaced().stream().map(Row::of).toList(),
             newest.found().stream().map(Row::of).toList(),
-            newest.places().stream().map(PlaceRow::of).toList());
+            newest.places().stream().map(PlaceRow::of).toList(),
+            newest.footing());
     try {
       SmallFiles.replace(file, Json.write(contents));
       written = newest;

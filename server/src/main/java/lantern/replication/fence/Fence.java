@@ -17,7 +17,6 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.WireReader;
-import lantern.base.topic.Epoch;
 import lantern.replication.fence.FenceLinks.Call;
 import lantern.replication.history.Tenure;
 
@@ -28,6 +27,9 @@ import lantern.replication.history.Tenure;
  * <p>An order alone replaces nothing, since it may have been a drill's. Another region must also
  * take the new home up: it finds that home working at the addresses in its own config file, or it
  * has copied that home's lanes and the old home is silent.
+ *
+ * <p>A tenure that no region has found cannot be dated, so nothing may end it for good. It
+ * <b>stands aside</b> while the other regions' files list another: it is fenced until one dials it.
  *
  * <p>A backup of a replaced home may be restored on purpose. So a copy is <b>taken back</b> if it
  * stands where the new home stood, which a replica that dials that address can tell it. It then
@@ -61,6 +63,13 @@ public final class Fence implements Endpoint {
   private final Map<Long, Long> heardAtTick = new HashMap<>();
 
   private final Map<Region, Tenure> copied = new HashMap<>();
+
+  /** For each other home, the ordered tenure that works at its listed addresses just now. */
+  private final Map<Region, Long> successors = new HashMap<>();
+
+  /** Until then it does not stand aside, since another region has taken it for the home. */
+  private long listedUntilTick;
+
   private long takenBackTenure;
   private long tickAtNanos;
   private long ticks;
@@ -91,11 +100,14 @@ public final class Fence implements Endpoint {
   /**
    * Takes what an earlier process kept. Call it before the first turn. A copied folder may be from
    * a drill in which a home was replaced, so the only end that it recalls is its own.
+   *
+   * @param isCopy the folder was opened empty, copied or marked
    */
-  public void recall(FenceMemory stored, long nowNanos) {
+  public void recall(FenceMemory stored, boolean isCopy, long nowNanos) {
     own = logs.own(nowNanos);
     kept = stored;
     memory = own.isSuspect() ? stored.withNoEndButThatOf(own.tenure().id()) : stored;
+    if (isCopy) memory = memory.with(new Footing(stored.footing().asideTenure(), true));
     judgeOwn(nowNanos);
   }
 
@@ -150,6 +162,11 @@ public final class Fence implements Endpoint {
   /** What is wrong and what to do, if this replica is fenced. */
   public Optional<String> trouble() {
     if (!isFenced) return Optional.empty();
+    if (standsAside()) {
+      return Optional.of(
+          "it is fenced: another region's config file lists other machines as %s, and they were formed with `lantern form --accept-loss`. If you gave this replica up, stop it, and keep the folder if you want its events. If it is the right one, give every region the file that lists it, and it goes on"
+              .formatted(home));
+    }
     return Optional.of(
         "it is fenced: %s was formed again with `lantern form --accept-loss`, and this folder holds the home that was replaced. Stop this replica, and keep the folder if you want its events. To use the machine again, start it on an empty folder, with today's config file. If it is a backup that you restore, mark it, start it at an address of the new home, and give all the home's replicas their old ids in every file"
             .formatted(home));
@@ -172,6 +189,13 @@ public final class Fence implements Endpoint {
         all.add(new OldMachine(end.home(), end.tenure(), id, state));
       }
     }
+    for (var call : answering) {
+      var heard = requireNonNull(call.heard);
+      if (!heard.standsAside() || !topology.has(heard.home())) continue;
+      var id = call.link.peer();
+      var machine = new OldMachine(heard.home(), heard.tenure(), id, OldMachine.State.FENCED);
+      if (!all.contains(machine)) all.add(machine);
+    }
     return all;
   }
 
@@ -189,7 +213,7 @@ public final class Fence implements Endpoint {
       }
     }
     if (!message.isExempt() && memory.endOf(message.tenure()).orElse(null) instanceof Sighting end)
-      replace(List.of(end.with(peer, message.isFenced() && !mayBeRestored(message.holding()))));
+      replace(List.of(end.with(peer, message.isFenced() && !message.isCopy())));
     judgeOwn(nowNanos);
   }
 
@@ -215,6 +239,7 @@ public final class Fence implements Endpoint {
     for (var other : topology.regions()) if (!other.equals(home)) reviewCopy(other);
     var wanted = answering.stream().filter(this::isWorthAProbe).map(it -> it.link.peer()).toList();
     links.probeOneOf(wanted, nowNanos);
+    noteSuccessors(answering);
     links.tick(it -> it.holding().works() && !isReplaced(it.tenure()), nowNanos);
     judgeOwn(nowNanos);
   }
@@ -226,6 +251,24 @@ public final class Fence implements Endpoint {
     if (tenure.isOrdered() && !memory.hasFound(tenure.id())) replace(memory.foundOf(answer.home()));
     replacePredecessorsOf(tenure, answer.home());
     memory = memory.finding(answer.holding().asSighting(answer.home()), addresses);
+  }
+
+  private void noteSuccessors(List<Call> answering) {
+    successors.clear();
+    for (var call : answering) {
+      var heard = requireNonNull(call.heard);
+      if (!heard.home().equals(call.dialled) || !isAbroad(call)) continue;
+      if (heard.holding().tenure().isOrdered()
+          && speaksForItsHome(heard)
+          && call.addresses.equals(links.addressesIn(heard.home())))
+        successors.put(heard.home(), heard.tenure());
+    }
+  }
+
+  /** Whether its other end is a listed replica of another region. */
+  private boolean isAbroad(Call call) {
+    var peer = call.link.peer();
+    return topology.has(peer) && !topology.regionOf(peer).equals(home);
   }
 
   /** One machine that was formed alone, by mistake, does not. */
@@ -271,10 +314,9 @@ public final class Fence implements Endpoint {
     if (call.dialled != null || !topology.has(peer)) return false;
     if (!topology.regionOf(peer).equals(heard.home())) return false;
     if (isReplaced(heard.tenure()))
-      return !heard.isExempt() && mayBeRestored(heard.holding()) && inPlaceOf(peer) != 0;
-    return !heard.home().equals(home)
-        && speaksForItsHome(heard)
-        && !memory.hasFound(heard.tenure());
+      return !heard.isExempt() && heard.isCopy() && inPlaceOf(peer) != 0;
+    if (heard.home().equals(home)) return false;
+    return heard.standsAside() || (speaksForItsHome(heard) && !memory.hasFound(heard.tenure()));
   }
 
   /** It goes by address, so an old machine that is listed again stands in nobody's place. */
@@ -286,23 +328,41 @@ public final class Fence implements Endpoint {
         .orElse(0L);
   }
 
-  /** A home that was restored out of reach has recovered since, and so has another epoch. */
-  private boolean mayBeRestored(Holding holding) {
-    var last = memory.endOf(holding.tenure().id()).map(Sighting::epoch).orElse(Epoch.NONE);
-    return holding.isSuspect() || (!last.equals(Epoch.NONE) && !last.equals(holding.epoch()));
+  /** A region that dials this replica lists it, whatever it has found so far. */
+  private void reviewFooting(long tenure, long nowNanos) {
+    var abroad = links.answering(nowNanos).stream().filter(this::isAbroad).toList();
+    var heard = abroad.stream().map(call -> requireNonNull(call.heard)).toList();
+    boolean isTaken = heard.stream().anyMatch(it -> it.yours() == tenure);
+    if (isTaken || abroad.stream().anyMatch(call -> call.dialled == null)) {
+      listedUntilTick = ticks + SILENT_TICKS;
+      memory = memory.with(new Footing(0, memory.footing().isCopy() && !isTaken));
+    } else if (ticks >= listedUntilTick && heard.stream().anyMatch(this::namesASuccessor)) {
+      memory = memory.with(new Footing(tenure, memory.footing().isCopy()));
+    }
+  }
+
+  private boolean namesASuccessor(FenceMessage message) {
+    return message.successor() != 0 && !shuns(message.successor());
+  }
+
+  private boolean standsAside() {
+    long tenure = own.tenure().id();
+    return tenure != 0 && memory.footing().asideTenure() == tenure && !isReplaced(tenure);
   }
 
   private void judgeOwn(long nowNanos) {
     long tenure = own.tenure().id();
     boolean isReplaced = isReplaced(tenure);
-    if (isReplaced && mayBeRestored(own) && standsInAnothersPlace(nowNanos))
+    if (!isReplaced && tenure != 0) reviewFooting(tenure, nowNanos);
+    if (isReplaced && memory.footing().isCopy() && standsInAnothersPlace(nowNanos))
       takenBackTenure = tenure;
     boolean wasFenced = isFenced;
-    isFenced = isReplaced && tenure != takenBackTenure;
+    isFenced = (isReplaced && tenure != takenBackTenure) || standsAside();
     shownTenure = tenure == takenBackTenure ? 0 : tenure;
     if (isFenced && !wasFenced) LOG.log(System.Logger.Level.WARNING, trouble().orElseThrow());
     if (wasFenced && !isFenced)
-      LOG.log(System.Logger.Level.INFO, "its folder is a restored backup, so it is not fenced");
+      LOG.log(
+          System.Logger.Level.INFO, "the other regions take it for this home, so it is not fenced");
   }
 
   /** A caller may have yet to hear that the tenure which it found here has ended too. */
@@ -326,7 +386,10 @@ public final class Fence implements Endpoint {
         own,
         isFenced && kept.isReplaced(tenure),
         tenure != 0 && tenure == takenBackTenure,
+        standsAside(),
+        memory.footing().isCopy(),
         yours,
+        successors.getOrDefault(theirs, 0L),
         call.inItsPlace,
         memory.replaced());
   }

@@ -20,8 +20,10 @@ import lantern.base.cluster.ReplicaId;
  *     so no clock decides, and no other replica is told.
  * @param places where the voters of those were found
  */
-public record FenceMemory(List<Sighting> replaced, List<Sighting> found, List<Place> places) {
-  public static final FenceMemory NONE = new FenceMemory(List.of(), List.of(), List.of());
+public record FenceMemory(
+    List<Sighting> replaced, List<Sighting> found, List<Place> places, Footing footing) {
+  public static final FenceMemory NONE =
+      new FenceMemory(List.of(), List.of(), List.of(), Footing.FIRM);
 
   /** Past these, the oldest are forgotten. */
   private static final int REPLACED_MAX = 64;
@@ -75,7 +77,8 @@ public record FenceMemory(List<Sighting> replaced, List<Sighting> found, List<Pl
                     next.hasFound(it.tenure())
                         && (it.tenure() != latest.tenure()
                             || latest.machines().contains(it.voter())));
-    return new FenceMemory(replaced, next.found, Stream.concat(kept, added.stream()).toList());
+    return new FenceMemory(
+        replaced, next.found, Stream.concat(kept, added.stream()).toList(), footing);
   }
 
   private boolean hasPlace(long tenure, ReplicaId voter) {
@@ -89,7 +92,10 @@ public record FenceMemory(List<Sighting> replaced, List<Sighting> found, List<Pl
     var kept = earlier.stream().skip(Math.max(0, earlier.size() + 1 - FOUND_MAX_PER_HOME));
     var others = found.stream().filter(it -> !it.home().equals(latest.home()));
     return new FenceMemory(
-        replaced, Stream.concat(others, Stream.concat(kept, Stream.of(latest))).toList(), places);
+        replaced,
+        Stream.concat(others, Stream.concat(kept, Stream.of(latest))).toList(),
+        places,
+        footing);
   }
 
   /**
@@ -106,10 +112,14 @@ public record FenceMemory(List<Sighting> replaced, List<Sighting> found, List<Pl
                 Comparator.comparing((Sighting it) -> it.tenure() != own)
                     .thenComparing(NEWEST_FIRST))
             .limit(REPLACED_MAX);
-    return new FenceMemory(all.toList(), found, places);
+    return new FenceMemory(all.toList(), found, places, footing);
+  }
+
+  FenceMemory with(Footing next) {
+    return next.equals(footing) ? this : new FenceMemory(replaced, found, places, next);
   }
 
   FenceMemory withNoEndButThatOf(long tenure) {
-    return new FenceMemory(endOf(tenure).stream().toList(), found, places);
+    return new FenceMemory(endOf(tenure).stream().toList(), found, places, footing);
   }
 }

@@ -10,7 +10,11 @@ import lantern.base.peer.WireWriter;
  *
  * @param isFenced the sender's fence is on its disk
  * @param isExempt its tenure was replaced, but it has been {@linkplain Fence taken back}
+ * @param standsAside it has stopped for a {@code successor}
+ * @param isCopy see {@link Footing#isCopy}
  * @param yours the tenure that the sender takes for the receiver's home, or 0
+ * @param successor an ordered tenure that works where the sender's config file lists the receiver's
+ *     home, or 0
  * @param inYourPlace the tenure that the sender had found in the receiver's place before it
  *     dialled. 0 if there was none, or if the receiver dialled.
  */
@@ -19,7 +23,10 @@ record FenceMessage(
     Holding holding,
     boolean isFenced,
     boolean isExempt,
+    boolean standsAside,
+    boolean isCopy,
     long yours,
+    long successor,
     long inYourPlace,
     List<Sighting> replaced) {
 
@@ -34,6 +41,9 @@ record FenceMessage(
         Holding.read(in),
         in.flag(),
         in.flag(),
+        in.flag(),
+        in.flag(),
+        in.int64(),
         in.int64(),
         in.int64(),
         in.list(() -> Sighting.read(in)));
@@ -42,7 +52,8 @@ record FenceMessage(
   byte[] encode() {
     var out = new WireWriter().number(0).text(home.name());
     holding.write(out);
-    out.flag(isFenced).flag(isExempt).int64(yours).int64(inYourPlace);
+    out.flag(isFenced).flag(isExempt).flag(standsAside).flag(isCopy);
+    out.int64(yours).int64(successor).int64(inYourPlace);
     return out.list(replaced, it -> it.write(out)).toBytes();
   }
 }

@@ -10,6 +10,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.topic.Epoch;
 import lantern.replication.fence.FenceMemory;
+import lantern.replication.fence.Footing;
 import lantern.replication.fence.Place;
 import lantern.replication.fence.Sighting;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,8 @@ class FenceFileTest {
       new FenceMemory(
           List.of(new Sighting(new Region("lisbon"), Long.MIN_VALUE, new Epoch(-5), IDS, IDS)),
           List.of(new Sighting(new Region("lisbon"), Long.MAX_VALUE, new Epoch(6), IDS, List.of())),
-          List.of(new Place(Long.MAX_VALUE, IDS.getFirst(), "lisbon-1:7400")));
+          List.of(new Place(Long.MAX_VALUE, IDS.getFirst(), "lisbon-1:7400")),
+          new Footing(-7, true));
 
   @TempDir Path folder;
 

@@ -20,6 +20,7 @@ import lantern.base.cluster.Region;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.replication.fence.FenceMemory;
+import lantern.replication.fence.Footing;
 import lantern.replication.fence.OldMachine;
 import lantern.sim.GatewayHost;
 import lantern.sim.Host;
@@ -442,7 +443,6 @@ class ReplacedHomeTest {
   }
 
   @Test
-  @KnownBug("unheard-home-is-not-fenced")
   void aReplacementThatNoRegionEverSawIsFencedOnceItIsReplaced() {
     create(3, 1);
     old.forEach(Machine::cutPower);
@@ -454,6 +454,31 @@ class ReplacedHomeTest {
     mend.run();
 
     assertFencedInTime(unseen.fresh);
+    assertUndisturbedFor(ofSeconds(15));
+    var shown = far.getFirst().process.report().oldMachines();
+    assertEquals(3, shown.stream().filter(it -> it.state() == OldMachine.State.FENCED).count());
+    world.isolate(unseen.fresh);
+    unseen.fresh.forEach(it -> assertTrue(isFenced(it.cutPower().start())));
+  }
+
+  /** The other region sees just what it sees above, but here its file is the one that is wrong. */
+  @Test
+  void aHomeThatStoodAsideForAStaleFileGoesOnOnceThatIsPutRight() {
+    create(3, 1);
+    var second = loseAndReplace(true).fresh;
+    var third = new Replacement(world, home, true);
+    var mend = world.cut(third.fresh, far);
+    var kept = store(third.form().fresh.getFirst());
+    third.fresh.forEach(it -> it.isMissingFromFiles = true);
+    mend.run();
+    assertFencedInTime(third.fresh);
+
+    far.forEach(Machine::takeNewFile);
+
+    world.runFor(PROMISED.multipliedBy(2));
+    assertFencedInTime(second);
+    assertEquals(new Cursor(kept.epoch(), kept.seq() + 1), store(far.getFirst()));
+    assertUndisturbedFor(ofSeconds(15));
   }
 
   /** Its machines are in no file but their own, though they can call the other regions. */
@@ -476,7 +501,7 @@ class ReplacedHomeTest {
     var folder = machine.kill().snapshot();
     var ended = folder.fence().found().stream().filter(it -> it.home().equals(home)).toList();
     assertEquals(1, ended.size());
-    var drilled = new FenceMemory(ended, List.of(), List.of());
+    var drilled = new FenceMemory(ended, List.of(), List.of(), Footing.FIRM);
 
     machine.restore(new Machine.Snapshot(folder.files(), folder.births(), 0, drilled));
 
@@ -573,6 +598,25 @@ class ReplacedHomeTest {
     assertFencedInTime(List.of(machine));
     world.runFor(PROMISED);
     assertTrue(isFenced(machine));
+  }
+
+  /** As when the new home's names are pointed back at the old machines. */
+  @Test
+  void soDoOldFoldersThatHaveBegunANewEpoch() {
+    create(3, 1);
+    var fresh = loseAndReplace(true).fresh;
+    world.isolate(old);
+    old.forEach(it -> it.revert(it.snapshot()));
+    old.forEach(Machine::start);
+    store(old.getFirst());
+    var images = old.stream().map(it -> it.kill().snapshot()).toList();
+    fresh.forEach(Machine::cutPower);
+
+    for (int i = 0; i < fresh.size(); i++) fresh.get(i).restoreBlocks(images.get(i)).start();
+
+    assertFencedInTime(fresh);
+    world.runFor(PROMISED);
+    fresh.forEach(it -> assertTrue(isFenced(it)));
   }
 
   @Test
