@@ -17,4 +17,4 @@
 
 **Test.** `ReplacedHomeTest.theFenceOutlastsARollbackOfAnotherRegionsFile`, and a mutant.
 
-**What remains.** An old machine that looks restored is still taken back at an address that a replica has for the new home. That takes a DNS name that is pointed back at it. Or the new home reuses one old address, and a region that missed the new file finds it there, and so takes its file's other addresses for the new home's too.
+**What that left.** An old machine that was suspect, or in a new epoch, was still taken back at an address that a replica had for the new home, as when a DNS name is pointed back at it. Now only a folder that was opened as a copy is. `soDoOldFoldersThatHaveBegunANewEpoch` tests that.
