@@ -70,10 +70,15 @@ record GatheredRun(String name, RunResult result, List<HostSamples> hosts, List<
 
   /** The host's samples of that phase. */
   HostSamples during(Stretch phase, HostSamples host) {
+    return during(phase, phase.seconds(), host);
+  }
+
+  /** Those of its first seconds. */
+  HostSamples during(Stretch phase, int seconds, HostSamples host) {
     long from = result.startEpochSecond();
     for (Stretch earlier : result.phases().subList(0, result.phases().indexOf(phase))) {
       from += earlier.seconds();
     }
-    return host.between(from, from + phase.seconds());
+    return host.between(from, from + seconds);
   }
 }

@@ -18,6 +18,11 @@ record HostSamples(String name, List<Sample> samples) {
   static final String PROCESS = "process";
   static final String BUSY = "busy";
   static final String STOLEN = "stolen";
+  static final String KERNEL = "kernel";
+  static final String QUEUED = "queued";
+  static final String DISK = "disk";
+  static final String SENT = "sent";
+  static final String RECEIVED = "received";
   static final String RESENT = "resent";
   static final String THREAD = "thread ";
   private static final String MEMORY = "memory";

@@ -54,6 +54,7 @@ final class MachinesReport {
     if (!run.hosts().isEmpty()) {
       hosts();
       threads();
+      new TimeSpent(run, serving).print(out);
     }
     latestLoadHosts();
     if (eachLoadHost) phases.forEach(this::everyLoadHost);
@@ -200,7 +201,7 @@ final class MachinesReport {
         .anyMatch(it -> it.getValue().viewers() > 0 && isLabelOf(it.getKey(), host));
   }
 
-  private static boolean isLabelOf(String label, HostSamples host) {
+  static boolean isLabelOf(String label, HostSamples host) {
     return label.endsWith("/" + host.name());
   }
 
@@ -212,7 +213,7 @@ final class MachinesReport {
         .filter(Double::isFinite);
   }
 
-  private static double median(DoubleStream values) {
+  static double median(DoubleStream values) {
     double[] sorted = values.sorted().toArray();
     return sorted.length == 0 ? Double.NaN : sorted[sorted.length / 2];
   }

@@ -25,7 +25,7 @@ public record FaultOutcome(
     @Nullable Integer levelAfterS) {
 
   /** Where a page stops saying {@code live}. */
-  private static final double LEVEL_P99_MS = 1000;
+  static final double LEVEL_P99_MS = 1000;
 
   /** A pair that has had so many deliveries in a second is missed in a second that has none. */
   private static final int MISSED_FROM_DELIVERIES = 10;

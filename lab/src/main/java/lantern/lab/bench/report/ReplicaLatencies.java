@@ -48,6 +48,14 @@ final class ReplicaLatencies {
     return Spread.of(sum(seconds.subMap(fromSecond, toSecond).values()));
   }
 
+  /** The seconds until the last late one has ended. */
+  int levelAfter(String replica, long fromSecond, long toSecond) {
+    long end = toSecond;
+    while (end > fromSecond && spread(replica, end - 1, end).p99Ms() <= FaultOutcome.LEVEL_P99_MS)
+      end--;
+    return (int) (end - fromSecond);
+  }
+
   private static Histogram sum(Collection<List<byte[]>> seconds) {
     Histogram sum = Measurements.histogram();
     for (List<byte[]> parts : seconds) {

@@ -144,7 +144,13 @@ public final class RunTimeline {
                   it -> replicaLatencies.spread(name, it.fromSecond(), it.toSecond()).p99Ms())
               .max()
               .orElse(0);
-      figures.put(name, ReplicaFigures.of(sum.of(name), delivery, worstMs));
+      figures.put(
+          name,
+          ReplicaFigures.of(
+              sum.of(name),
+              delivery,
+              worstMs,
+              replicaLatencies.levelAfter(name, fromSecond, toSecond)));
     }
     return figures;
   }

@@ -51,6 +51,24 @@ class ReportCommandTest {
   }
 
   @Test
+  void saysWhenTheServersFinishedAndWhatTheLastWasDoing() throws IOException {
+    String replica =
+        "\"sydney/%s\": {\"viewers\": 9, \"deliveryP50Ms\": 0, \"deliveryP99Ms\": 0, \"worstFiveSecondsP99Ms\": 0, \"ackP99Ms\": 0, \"backP999Ms\": %d, \"refused\": 0, \"dropped\": 0, \"turnedAway\": 0}";
+    String replicas = replica.formatted("a", 300) + "," + replica.formatted("b", 900);
+    Files.writeString(
+        host("load").resolve("result.json"),
+        RESULT.replace(
+            "\"name\": \"calm\",", "\"name\": \"calm\", \"replicas\": {" + replicas + "},"));
+    samples("a", 900, 20, 20);
+    samples("b", 900, 40, 80);
+
+    assertEquals(0, report());
+
+    assertShows("calm 99.9% back 2 300 900 900");
+    assertShows("calm 99.9% back b 9 0.40 0.00 0.00 0.00 1.60 0.10");
+  }
+
+  @Test
   void aRunWithNoResultFails() throws IOException {
     samples("a", 20);
     assertEquals(1, report());
