@@ -13,6 +13,9 @@ import lantern.node.replica.ReplicaReport;
 public final class ReplicaProbe {
   private static final Duration CORE_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Dozens of balancers may each ask every second, and a report is dear. */
+  private static final Duration READY_HOLDS = Duration.ofMillis(250);
+
   /** The thread that runs the lanes did not answer in time. */
   public static final class Stuck extends Exception {
     private static final long serialVersionUID = 1;
@@ -26,6 +29,7 @@ public final class ReplicaProbe {
 
   private final Admin.Parts parts;
   private final long startedNanos = System.nanoTime();
+  private volatile long askCoreAtNanos = startedNanos;
 
   ReplicaProbe(Admin.Parts parts) {
     this.parts = parts;
@@ -46,8 +50,15 @@ public final class ReplicaProbe {
     return await(parts.controls().report());
   }
 
+  /** Between the core's answers, it goes by what the client port does, and wakes no thread. */
   Optional<String> notReady() throws Stuck {
-    return notReady(report());
+    long nowNanos = System.nanoTime();
+    boolean isCoreHeard = nowNanos - askCoreAtNanos < 0;
+    if (isCoreHeard && parts.controls().isReady() && parts.security().hasKeys())
+      return Optional.empty();
+    var why = notReady(report());
+    askCoreAtNanos = why.isEmpty() ? nowNanos + READY_HOLDS.toNanos() : nowNanos;
+    return why;
   }
 
   Optional<String> notVoting(boolean mayBeNoVoter) throws Stuck {

@@ -154,6 +154,17 @@ class AdminTest {
   }
 
   @Test
+  void aCoreThatStopsAnsweringIsSoonNoLongerReady() throws Exception {
+    assertEquals(200, send(request("/readyz")).statusCode());
+
+    replica.dead = true;
+    Thread.sleep(300);
+
+    assertEquals(503, send(request("/readyz")).statusCode());
+    assertEquals(503, send(request("/readyz")).statusCode());
+  }
+
+  @Test
   void stateHasTheContractsFieldsAndNeedsAnAdminToken() throws Exception {
     assertEquals(401, send(request("/v1/state")).statusCode());
     assertEquals(401, send(request("/v1/cluster")).statusCode());
