@@ -17,7 +17,7 @@ import lantern.edge.port.wire.ClientWire;
 import lantern.edge.port.wire.Tls;
 
 /**
- * Moves a connection that opens with a POST to a publishers' shard. Among subscribers, each publish
+ * Moves a connection to a publishers' shard at its first POST. Among subscribers, each publish
  * would wait behind every socket of a storm, and so delay its readers in all regions. A proxy may
  * later pass a viewer over that connection, and it then moves back.
  */
@@ -41,7 +41,12 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
 
   static Dispatcher forNewcomer(Shard.Pair shards) {
     return new Dispatcher(
-        shards.publishers(), channel -> shards.publishers().serve(channel, shards.viewers()));
+        shards.publishers(), channel -> shards.publishers().serve(channel, shards));
+  }
+
+  /** The port has no use for any other method that begins so. */
+  static boolean beginsPost(ByteBuf request) {
+    return request.isReadable() && request.getByte(request.readerIndex()) == 'P';
   }
 
   /** Not while its thread owes it output, holds it back, or is still taking it in. */
@@ -82,7 +87,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
     var bytes = (ByteBuf) message;
     if (isMoving) {
       held.add(bytes);
-    } else if (bytes.isReadable() && bytes.getByte(bytes.readerIndex()) == 'P') {
+    } else if (beginsPost(bytes)) {
       held.add(bytes);
       move(context);
     } else {

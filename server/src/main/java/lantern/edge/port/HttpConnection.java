@@ -73,6 +73,9 @@ final class HttpConnection extends Client implements Publishes.Asker {
   /** For publishers: longer than cloud balancers keep a connection, so that they close first. */
   private static final long IDLE_NANOS = SECONDS.toNanos(620);
 
+  /** One TLS record. No budget counts the bytes that move to another thread. */
+  private static final int MOVED_MAX_BYTES = 16 * 1024;
+
   /** What is being read now. */
   private sealed interface Reading {
     record Head() implements Reading {}
@@ -88,7 +91,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     record Nothing() implements Reading {}
   }
 
-  private final Shard viewers;
+  private final Shard.Pair shards;
   private final ReplyQueue replies;
   private Access access = shard.parts.access();
   private @Nullable RequestDecoder decoder;
@@ -106,16 +109,16 @@ final class HttpConnection extends Client implements Publishes.Asker {
   /** When the last request's head or a part of its body came. */
   private long heardNanos;
 
-  private HttpConnection(Shard shard, Shard viewers, ClientWire wire) {
+  private HttpConnection(Shard shard, Shard.Pair shards, ClientWire wire) {
     super(shard, wire);
-    this.viewers = viewers;
+    this.shards = shards;
     this.decoder = new RequestDecoder(wire.valve, this::skim);
     this.isStale = Screen.isStale(wire.channel());
     this.replies = new ReplyQueue(wire, this::end, () -> shard.heldInput.forgetIfFree(this));
   }
 
-  static HttpConnection install(Shard shard, Shard viewers, ClientWire wire) {
-    var connection = new HttpConnection(shard, viewers, wire);
+  static HttpConnection install(Shard shard, Shard.Pair shards, ClientWire wire) {
+    var connection = new HttpConnection(shard, shards, wire);
     wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     wire.channel().pipeline().addLast("http", connection.decoder);
     wire.channel().pipeline().addLast("routes", connection);
@@ -242,9 +245,29 @@ final class HttpConnection extends Client implements Publishes.Asker {
     if (wire.isBlocked()) wire.channel().close();
   }
 
-  /** No token is checked, so this is only for a connection that has shown one. */
+  /** Whether the next request has been dealt with, so that it is not to be decoded here. */
   private boolean skim(ByteBuf in) {
-    return reading instanceof Reading.Head && hasShare() && shard.publishes.skim(in, this);
+    if (!(reading instanceof Reading.Head)) return false;
+    if (shard != shards.publishers() && Dispatcher.beginsPost(in) && mayMoveWith(in)) {
+      moveToPublishers();
+      return true;
+    }
+    // No token is checked, so this is only for a connection that has shown one.
+    return hasShare() && shard.publishes.skim(in, this);
+  }
+
+  private boolean mayMoveWith(ByteBuf unread) {
+    return replies.size() == 0
+        && unread.readableBytes() <= MOVED_MAX_BYTES
+        && Dispatcher.canMove(wire)
+        && !shard.freezes.mayHoldStaleInput(openedNanos, System.nanoTime());
+  }
+
+  private void moveToPublishers() {
+    Shard publishers = shards.publishers();
+    stopReading();
+    Dispatcher.moveNow(wire.channel(), publishers, it -> publishers.serve(it, shards));
+    leavePipeline();
   }
 
   private void begin(HttpRequest request) {
@@ -432,19 +455,28 @@ final class HttpConnection extends Client implements Publishes.Asker {
   }
 
   private void handOver(Reading.Upgrade upgrade) {
-    reading = new Reading.Nothing();
-    cancelAlarm();
-    wire.keepOutputWhile(null);
-    ChannelPipeline pipeline = wire.channel().pipeline();
+    stopReading();
+    Shard viewers = shards.viewers();
     if (shard != viewers && Dispatcher.canMove(wire)) {
       Dispatcher.moveNow(
-          wire.channel(), viewers, it -> viewers.serve(it, viewers).handOver(upgrade));
+          wire.channel(), viewers, it -> viewers.serve(it, shards).handOver(upgrade));
     } else {
       wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
       if (shard.parts.tls().isPresent()) shard.admission.turnstile.refund();
       upgrade.subscriber.apply(shard, wire).takeOver(upgrade.request);
     }
-    // In this order, bytes that the decoder holds reach the subscriber as they are.
+    leavePipeline();
+  }
+
+  private void stopReading() {
+    reading = new Reading.Nothing();
+    cancelAlarm();
+    wire.keepOutputWhile(null);
+  }
+
+  /** In this order, bytes that the decoder holds reach the next handler as they are. */
+  private void leavePipeline() {
+    ChannelPipeline pipeline = wire.channel().pipeline();
     pipeline.remove(this);
     pipeline.remove("http");
   }

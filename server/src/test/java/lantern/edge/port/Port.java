@@ -66,6 +66,7 @@ public final class Port implements AutoCloseable {
   volatile BooleanSupplier diskHasRoom = () -> true;
 
   volatile Runnable beforeTokenCheck = () -> {};
+  volatile Runnable beforeClockReading = () -> {};
   volatile Duration clockJump = Duration.ZERO;
   final Path folder = Files.createTempDirectory("lantern-port");
   volatile PublishService publisher = (drafts, _, answer) -> answer.accept(store(drafts));
@@ -115,7 +116,10 @@ public final class Port implements AutoCloseable {
             access,
             tls.map(it -> it::server),
             new Origins(List.of("https://boards.example"), List.of("lantern")),
-            () -> Instant.now().plus(clockJump),
+            () -> {
+              beforeClockReading.run();
+              return Instant.now().plus(clockJump);
+            },
             folder.resolve("spill"),
             () -> diskHasRoom.getAsBoolean(),
             meters,

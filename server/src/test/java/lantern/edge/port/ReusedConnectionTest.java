@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.KnownBug;
 import lantern.edge.port.wire.Transport;
@@ -67,6 +69,48 @@ class ReusedConnectionTest {
 
       assertEquals(101, proxy.write(bytes.toByteArray()).response().status());
       proxy.expectFrame("'type':'subscribed'");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPublishLeavesTheViewersThreadThoughAnotherRequestOpenedItsConnection(boolean withTls)
+      throws Exception {
+    try (var port = new Port(Port.ROOMY, Transport.best(), withTls)) {
+      var threads = new CopyOnWriteArrayList<Thread>();
+      port.publisher =
+          (drafts, _, answer) -> {
+            threads.add(Thread.currentThread());
+            answer.accept(port.store(drafts));
+          };
+      Caller proxy = port.connect();
+      proxy.request("GET /v1/homes").expect(200, "'homes'");
+
+      proxy.post("{'topic':'lisbon/board','data':1}").expect(200, "'seq':1");
+      proxy.request("GET /v1/history?topic=lisbon/board&cursor=0").expect(200, "'seq':1");
+      proxy.post("{'topic':'lisbon/board','data':'" + "x".repeat(60_000) + "'}");
+      proxy.expect(200, "'seq':2");
+
+      var forPublishers = port.gateway.shards.getLast().loop;
+      assertEquals(List.of(true, true), threads.stream().map(forPublishers::inEventLoop).toList());
+      Port.viewerOn(proxy);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishesThatArePipelinedAsTheirConnectionMovesAreAnsweredInOrder(boolean withTls)
+      throws Exception {
+    try (var port = new Port(Port.ROOMY, Transport.best(), withTls)) {
+      for (int round = 0; round < VIEWERS; round++) {
+        Caller proxy = port.connect().request("GET /v1/homes");
+        boolean waits = round % 2 == 0;
+        if (waits) proxy.expect(200, "'homes'");
+        for (int i = 0; i < 10; i++) proxy.post("{'topic':'lisbon/board','data':1}");
+
+        if (!waits) proxy.expect(200, "'homes'");
+        for (int i = 1; i <= 10; i++) proxy.expect(200, "'seq':" + (10 * round + i) + ",");
+      }
     }
   }
 

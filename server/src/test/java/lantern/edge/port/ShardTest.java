@@ -2,17 +2,50 @@ package lantern.edge.port;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.DefaultEventLoop;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import lantern.base.config.HeapPlan;
 import lantern.edge.port.limits.Counters;
+import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.SpillFile;
+import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
 
 class ShardTest {
+  /** Each pass of its work reads the clock. Here that takes 20 ms, in which more news comes. */
+  @Test
+  void newsThatNeverStopsKeepsItFromNeitherItsSocketsNorItsTimers() throws Exception {
+    try (var port =
+        new Port(
+            PortLimits.of(HeapPlan.ofGateway(256 << 20, 1), 20_000, false), Transport.best())) {
+      var loop = port.gateway.shards.getFirst().loop;
+      Caller viewer = port.viewer();
+      var passes = new AtomicInteger();
+      var passesAtTimer = new CompletableFuture<Integer>();
+      port.beforeClockReading =
+          () -> {
+            if (!loop.inEventLoop()) return;
+            if (passes.incrementAndGet() == 3)
+              loop.schedule(() -> passesAtTimer.complete(passes.get()), 0, SECONDS);
+            LockSupport.parkNanos(20_000_000);
+            port.topics.publish(Port.BOARD, new byte[] {'1'});
+          };
+
+      int passesUntilTimer = passesAtTimer.get(60, SECONDS);
+      port.beforeClockReading = () -> {};
+
+      assertTrue(passesUntilTimer < 12, passesUntilTimer + " passes");
+      viewer.expectFrame("'seq':1");
+    }
+  }
+
   @Test
   void aFaultInItsTickReachesTheHandlerThatEndsTheProcess() throws Exception {
     var fault = new CompletableFuture<Throwable>();

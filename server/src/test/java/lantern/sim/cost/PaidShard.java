@@ -16,6 +16,7 @@ final class PaidShard {
   private static final int TLS_STARTS_AT_A_TIME = 4;
   private static final int DISMISS_ONE_IN = 6;
   private static final long NAP_NANOS = MILLISECONDS.toNanos(2);
+  private static final long UNPOLLED_MAX_NANOS = MILLISECONDS.toNanos(10);
   private static final long TICK_NANOS = Delivery.TICK.toNanos();
 
   final PaidPort port;
@@ -27,6 +28,8 @@ final class PaidShard {
   private final PortRules.Entrance<PaidSocket> lobby;
   private boolean isWoken;
   private boolean hasAlarm;
+  private boolean isRunningOn;
+  private long polledNanos;
   private long tickAtNanos;
   private double owedDismissals;
 
@@ -90,6 +93,11 @@ final class PaidShard {
   }
 
   private void work() {
+    if (!isRunningOn) polledNanos = nowNanos();
+    if (nowNanos() - polledNanos > UNPOLLED_MAX_NANOS) {
+      workAfterPoll();
+      return;
+    }
     isWoken = false;
     boolean hasMore = delivery.work(nowNanos());
     boolean haveSomeToStart = lobby.work(loop.isBehind(), nowNanos());
@@ -97,10 +105,16 @@ final class PaidShard {
     processor.afterPaying(() -> planNext(hasMore || haveSomeToStart));
   }
 
+  private void workAfterPoll() {
+    isRunningOn = false;
+    loop.schedule(0, this::work);
+  }
+
   private void planNext(boolean hasMore) {
+    isRunningOn = isWoken;
     if (hasMore && !isWoken) {
       isWoken = true;
-      loop.schedule(0, this::work);
+      workAfterPoll();
     } else if (delivery.isLingering() && !hasAlarm) {
       hasAlarm = true;
       loop.schedule(
