@@ -57,9 +57,6 @@ public final class Delivery {
 
   private final List<Subscription> postponed = new ArrayList<>();
 
-  /** How long the last event that was sent from a tail had waited there. */
-  private long liveWaitNanos;
-
   /** One round is reviewed each tick. A session stays in its round, so its reviews keep time. */
   private final List<Bag<Session>> rounds =
       Stream.generate(Bag<Session>::new).limit(TICKS_PER_REVIEW).toList();
@@ -125,8 +122,8 @@ public final class Delivery {
     else takeNews();
     int others = lines.giveTurns(nowNanos);
     broadcasts.work(false, nowNanos);
-    feeds.setBusy(lines.hasLive() && tails.isStrained(liveWaitNanos));
-    tails.fitBudget(nowNanos);
+    feeds.setBusy(lines.hasLive() && tails.isStrained());
+    tails.fitBudget();
     narrowReplays.start(others);
     broadReplays.start(others);
     return !lines.areEmpty()
@@ -178,7 +175,7 @@ public final class Delivery {
    * costs far more than a frame, so a backlog that went out as it came would crowd out live events.
    */
   boolean leavesForReview(TopicFeed feed) {
-    if (!feed.home.isCatchingUp() || tails.isStrained(0)) return false;
+    if (!feed.home.isCatchingUp() || tails.isStrained()) return false;
     var newest = feed.after(feed.epoch(), feed.head() - 1);
     if (newest == null || newest.data().length > PACKET_BYTES) return false;
     roundsOwed = TICKS_PER_REVIEW;
@@ -195,12 +192,6 @@ public final class Delivery {
     ahead.add(new Ahead(subscription, presented));
   }
 
-  /** Returns how long a frame that is being sent from a tail has waited there. */
-  long noteLiveWait(Frame.Published frame) {
-    liveWaitNanos = nowNanos - frame.arrivedNanos;
-    return liveWaitNanos;
-  }
-
   private void takeNews() {
     inbox.drain(nowNanos);
     feeds.announce();
@@ -211,8 +202,8 @@ public final class Delivery {
     // none.
     nextTickNanos += ((nowNanos - nextTickNanos) / TICK.toNanos() + 1) * TICK.toNanos();
     boolean idle = lines.areEmpty() && !isLingering() && roundsOwed == 0 && broadcasts.isIdle();
-    if (idle || ticks == 0) tails.age(idle, liveWaitNanos, nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
+    if (idle || ticks == 0 || tails.isStrained()) tails.age(idle, lines.liveWaitNanos(), nowNanos);
     values.tick(nowNanos);
     usage.settle();
     broadcasts.work(true, nowNanos);
@@ -220,7 +211,7 @@ public final class Delivery {
     postponed.clear();
     ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));
     ticks = (ticks + 1) % TICKS_PER_REVIEW;
-    boolean needsRoom = roundsOwed > 0 && tails.isStrained(0);
+    boolean needsRoom = roundsOwed > 0 && tails.isStrained();
     roundsOwed = Math.max(0, roundsOwed - 1);
     // Good news waits for its round, so a lag that hovers at the limit cannot flood the sockets.
     for (var round : badNews || needsRoom ? rounds : List.of(rounds.get(ticks))) {

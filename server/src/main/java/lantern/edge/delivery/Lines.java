@@ -6,10 +6,10 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The two lines in which sessions wait for a turn. Those that have only live events to send go
- * first, in the order that they came. Those with requests or replays go project by project. One
- * that makes a request while in the live line, or is overdue there, is in both. A turn from either
- * does all that the session has to do.
+ * The lines in which sessions wait for a turn. Those that have only live events to send go first,
+ * in the order that they came, so none waits for more than one turn of each other. Those with
+ * requests or replays go project by project. A session may be in several lines, and a turn from any
+ * does all that it has to do. No line costs it its place in another.
  */
 final class Lines {
   // While any live delivery waits, sessions that are catching up get a small share.
@@ -22,7 +22,7 @@ final class Lines {
 
   private static final int OTHER_BYTES = 256 << 10;
 
-  /** A live line that is this long is some project's flood, which the others need not wait out. */
+  /** A live line that is this long may be some project's flood, which others need not wait out. */
   private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(250);
 
   /** The way into the live line while writes are dear. */
@@ -32,8 +32,15 @@ final class Lines {
   private final Runnable wake;
   private final ArrayDeque<Session> live = new ArrayDeque<>();
   private final Rota<Session> catchingUp = new Rota<>();
+
+  /**
+   * A second way to a turn while the live line is overdue, which only a light project finds short.
+   */
+  private final Rota<Session> overdue = new Rota<>();
+
   private @Nullable Session served;
   private long liveTurns;
+  private long liveWaitNanos;
 
   Lines(Counts counts, Runnable wake) {
     this.counts = counts;
@@ -46,10 +53,17 @@ final class Lines {
    * @param mayLinger it has only just fallen behind, in this call to {@link Delivery#work}
    */
   void add(Session session, boolean mayLinger, long nowNanos) {
-    if (session.equals(served) || session.isCatchingUp) return;
-    boolean isOverdue = session.isInLiveLine && nowNanos - session.liveSinceNanos > OVERDUE_NANOS;
-    if (isOverdue || !session.isLive()) joinCatchingUp(session);
-    else if (!session.isInLiveLine) joinLive(session, mayLinger, nowNanos);
+    if (session.equals(served)) return;
+    if (!session.isLive()) {
+      if (!session.isCatchingUp) joinCatchingUp(session);
+      return;
+    }
+    if (!session.isInLiveLine) joinLive(session, mayLinger, nowNanos);
+    if (liveWaitNanos > OVERDUE_NANOS && !session.isInOverdueLine) {
+      session.isInOverdueLine = true;
+      session.hasHadTurn = false;
+      overdue.add(session.project(), session);
+    }
   }
 
   /** Gives a bounded number of turns. Returns how many were on offer to those catching up. */
@@ -64,6 +78,8 @@ final class Lines {
       session.isInLiveLine = false;
       serve(session, nowNanos);
     }
+    liveWaitNanos = live.isEmpty() ? 0 : nowNanos - live.getFirst().liveSinceNanos;
+    serveOverdue(nowNanos);
     int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
     untilBytes = counts.deliveredBytes() + OTHER_BYTES;
     for (int i = 0; i < others && counts.deliveredBytes() < untilBytes; i++) {
@@ -75,9 +91,14 @@ final class Lines {
     return others;
   }
 
+  /** How long the first in the live line had waited, after the last turns. */
+  long liveWaitNanos() {
+    return liveWaitNanos;
+  }
+
   /** Sessions that linger do not count. */
   boolean areEmpty() {
-    return live.isEmpty() && catchingUp.isEmpty();
+    return live.isEmpty() && catchingUp.isEmpty() && overdue.isEmpty();
   }
 
   boolean hasLive() {
@@ -88,6 +109,19 @@ final class Lines {
     long turns = liveTurns;
     liveTurns = 0;
     return turns;
+  }
+
+  /** Those who have had a turn meanwhile are passed over, since a second would be half empty. */
+  private void serveOverdue(long nowNanos) {
+    long untilBytes = counts.deliveredBytes() + OTHER_BYTES;
+    for (int turns = 0; turns < OTHER_TURNS_WHEN_BUSY && counts.deliveredBytes() < untilBytes; ) {
+      if (!(overdue.next(_ -> true) instanceof String project)) return;
+      Session session = overdue.take(project);
+      session.isInOverdueLine = false;
+      if (session.hasHadTurn) continue;
+      turns++;
+      serve(session, nowNanos);
+    }
   }
 
   private void joinLive(Session session, boolean mayLinger, long nowNanos) {
@@ -109,6 +143,7 @@ final class Lines {
 
   private void serve(Session session, long nowNanos) {
     served = session;
+    session.hasHadTurn = true;
     boolean wantsAnother = session.takeTurn(nowNanos);
     served = null;
     if (wantsAnother) add(session, false, nowNanos);

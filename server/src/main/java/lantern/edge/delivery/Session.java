@@ -55,6 +55,11 @@ public final class Session extends Bag.Member {
   // For the lines alone.
   boolean isInLiveLine;
   boolean isCatchingUp;
+  boolean isInOverdueLine;
+
+  /** Since it joined the overdue line. */
+  boolean hasHadTurn;
+
   long liveSinceNanos;
 
   private final Delivery delivery;
@@ -343,7 +348,7 @@ public final class Session extends Bag.Member {
   }
 
   void timeLiveEvents(Frame.Published first, long events) {
-    outlet.timeLiveEvents(delivery.noteLiveWait(first), events);
+    outlet.timeLiveEvents(nowNanos() - first.arrivedNanos, events);
   }
 
   long nowNanos() {

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tails {
   private static final long AGE_WHEN_IDLE_NANOS = MILLISECONDS.toNanos(50);
-  private static final long AGE_WHEN_BUSY_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long RECENT_NANOS = MILLISECONDS.toNanos(1000);
 
-  /** While turns are slow to come. Dropping what they wait for would only add reads to the load. */
-  private static final long AGE_WHEN_SWAMPED_NANOS = MILLISECONDS.toNanos(5000);
+  /** Dropping what turns wait for would only add reads to the load. */
+  private static final long AGE_WHEN_BUSY_NANOS = MILLISECONDS.toNanos(10_000);
 
   /** What a frame costs besides its data. */
   private static final int FRAME_OVERHEAD_BYTES = 192;
@@ -57,34 +57,45 @@ final class Tails {
     feeds.remove(feed);
   }
 
-  void count(Frame.Published frame, int sign) {
-    bytes += (long) sign * (frame.data().length + FRAME_OVERHEAD_BYTES);
+  /** Returns the bytes that it has added. */
+  int count(Frame.Published frame, int sign) {
+    int more = sign * (frame.data().length + FRAME_OVERHEAD_BYTES);
+    bytes += more;
+    return more;
   }
 
   /**
+   * When room is short, what only stalled readers and a flood's viewers still lack goes first.
+   *
    * @param idle no session awaits a turn, so only those with a full socket are behind
-   * @param waitedNanos by the last frame that was sent from a tail
+   * @param waitNanos of the first session in the live line
    */
-  void age(boolean idle, long waitedNanos, long nowNanos) {
-    long busyNanos = Math.clamp(3 * waitedNanos, AGE_WHEN_BUSY_NANOS, AGE_WHEN_SWAMPED_NANOS);
-    forgetThrough(nowNanos - (idle ? AGE_WHEN_IDLE_NANOS : busyNanos));
+  void age(boolean idle, long waitNanos, long nowNanos) {
+    long busyNanos = isStrained() ? RECENT_NANOS : AGE_WHEN_BUSY_NANOS;
+    forgetThrough(nowNanos - (idle ? AGE_WHEN_IDLE_NANOS : waitNanos + busyNanos));
   }
 
   /** Whether a frame came so lately that a new cursor which lacks it cannot have expired. */
   static boolean isRecent(Frame.Published frame, long nowNanos) {
-    return nowNanos - frame.arrivedNanos < AGE_WHEN_BUSY_NANOS;
+    return nowNanos - frame.arrivedNanos < RECENT_NANOS;
   }
 
-  /** Whether frames are near to being dropped, for room or because they have waited this long. */
-  boolean isStrained(long waitedNanos) {
-    return bytes > maxBytes / 3 || waitedNanos > AGE_WHEN_BUSY_NANOS / 3;
+  /** Whether frames are near to being dropped for room. */
+  boolean isStrained() {
+    return bytes > maxBytes / 2;
   }
 
-  /** Drops the oldest frames, and enough of them that it need not do so again at once. */
-  void fitBudget(long nowNanos) {
+  /**
+   * Cuts the longest tails, and by enough that it need not do so again at once. One read replaces
+   * many frames of a long tail, and a flood then costs other topics nothing.
+   */
+  void fitBudget() {
     if (bytes <= maxBytes) return;
-    for (long ageNanos = AGE_WHEN_SWAMPED_NANOS; bytes > maxBytes / 4 * 3; ageNanos /= 2) {
-      forgetThrough(nowNanos - ageNanos);
+    long aimBytes = maxBytes / 4 * 3;
+    for (long mostBytes = aimBytes; bytes > aimBytes; mostBytes /= 2) {
+      for (int i = feeds.size() - 1; i >= 0 && bytes > aimBytes; i--) {
+        feeds.get(i).cutTailTo(mostBytes);
+      }
     }
   }
 

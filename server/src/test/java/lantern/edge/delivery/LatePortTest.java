@@ -1,0 +1,132 @@
+package lantern.edge.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lantern.base.topic.Topic;
+import org.junit.jupiter.api.Test;
+
+/** A thread that has time for only one call in each tick, which gives 128 live turns. */
+class LatePortTest {
+  private static final int VIEWERS = 2000;
+  private static final int TICKS_FOR_A_ROUND = VIEWERS / 128 + 1;
+  private static final Topic FLOOD = Scene.topic("flood");
+  private static final Topic BOARD = Scene.topic("board");
+
+  private final Random random = new Random(1);
+  private final List<Topic> boards =
+      IntStream.range(0, VIEWERS).mapToObj(i -> Scene.topic("many/" + i)).toList();
+
+  @Test
+  void nobodyWaitsForMoreThanOneRoundOrReadsTheLog() {
+    var scene = new Scene();
+    var crowd = boards.stream().map(scene::following).toList();
+    int[] behindForTicks = new int[VIEWERS];
+    for (int tick = 0; tick < 200; tick++) {
+      publishAtRandom(scene, 300);
+      int[] writes = crowd.stream().mapToInt(it -> it.writes).toArray();
+      scene.stepAfterATick();
+      for (int i = 0; i < VIEWERS; i++) {
+        boolean waits = crowd.get(i).writes == writes[i] && crowd.get(i).session.behind > 0;
+        behindForTicks[i] = waits ? behindForTicks[i] + 1 : 0;
+        assertTrue(behindForTicks[i] <= TICKS_FOR_A_ROUND, "at tick " + tick);
+      }
+    }
+    assertEquals(0, scene.topics.reads());
+    assertFalse(scene.topics.isTapBusy);
+  }
+
+  @Test
+  void theLaterItIsTheMoreEachWriteCarries() {
+    double before = 0;
+    for (int eventsEachTick : List.of(100, 200, 400, 800)) {
+      var scene = new Scene(8 << 20);
+      var crowd = boards.stream().map(scene::following).toList();
+      for (int tick = 0; tick < 200; tick++) {
+        publishAtRandom(scene, eventsEachTick);
+        scene.stepAfterATick();
+      }
+      long writes = crowd.stream().mapToLong(it -> it.writes - 1).sum();
+      double eachWrite = (double) scene.delivery.tally().deliveries() / writes;
+      assertTrue(eachWrite > 1.3 * before, eachWrite + " after " + before);
+      assertEquals(0, scene.topics.reads());
+      before = eachWrite;
+    }
+  }
+
+  @Test
+  void aViewerWhoArrivesDoesNotWaitBehindThoseWhoAreOverdue() {
+    var scene = new Scene();
+    boards.forEach(scene::following);
+    for (int tick = 0; tick < 50; tick++) {
+      publishAtRandom(scene, 300);
+      scene.stepAfterATick();
+    }
+    var newcomer = scene.reader();
+    newcomer.session.subscribe(boards.getFirst(), new Start.Latest());
+    scene.stepAfterATick();
+    assertTrue(newcomer.frames.getFirst() instanceof Frame.Subscribed);
+  }
+
+  @Test
+  void aFloodAndStalledReadersStayInTheBudgetAndCostOthersNoRead() {
+    int budgetBytes = 1 << 20;
+    var scene = new Scene(budgetBytes);
+    scene.topics.beforeRead = read -> assertFalse(boards.contains(read.topic()));
+    var crowd = boards.stream().map(scene::following).toList();
+    var flooded = Stream.generate(() -> scene.following(FLOOD)).limit(200).toList();
+    var stalled = scene.following(BOARD);
+    stalled.stall();
+    for (int tick = 0; tick < 100; tick++) {
+      publishAtRandom(scene, 200);
+      for (int i = 0; i < 30; i++) scene.topics.publish(FLOOD, new byte[10_000]);
+      scene.topics.publish(BOARD, new byte[10_000]);
+      scene.stepAfterATick();
+      long keptBytes = keptBytes(flooded.getFirst()) + keptBytes(stalled);
+      assertTrue(keptBytes <= budgetBytes, keptBytes + " bytes");
+    }
+    stalled.resume();
+    scene.pass(1000);
+    assertEquals(100 * 200, crowd.stream().mapToLong(LatePortTest::events).sum());
+    assertEquals(100, events(stalled));
+    flooded.forEach(reader -> assertEquals(100 * 30, events(reader)));
+  }
+
+  @Test
+  void whatOnlyAStalledReaderLacksDoesNotKeepTheSourceWaiting() {
+    var scene = new Scene(4 << 20);
+    boards.forEach(scene::following);
+    scene.following(BOARD).stall();
+    int busyTicks = 0;
+    for (int tick = 0; tick < 200; tick++) {
+      publishAtRandom(scene, 300);
+      scene.topics.publish(BOARD, new byte[30_000]);
+      scene.stepAfterATick();
+      if (scene.topics.isTapBusy) busyTicks++;
+    }
+    assertEquals(0, busyTicks);
+  }
+
+  private void publishAtRandom(Scene scene, int events) {
+    for (int i = 0; i < events; i++) scene.topics.publish(boards.get(random.nextInt(VIEWERS)), 1);
+  }
+
+  private static long events(Scene.Reader reader) {
+    return reader.frames.stream().filter(Frame.Published.class::isInstance).count();
+  }
+
+  /** In the tail of its only topic. */
+  private static long keptBytes(Scene.Reader reader) {
+    var feed = reader.session.feeds().findFirst().orElseThrow();
+    long bytes = 0;
+    for (long seq = feed.head() - 1; feed.after(feed.epoch(), seq) != null; seq--) {
+      bytes += feed.after(feed.epoch(), seq).data().length;
+    }
+    return bytes;
+  }
+}
