@@ -15,7 +15,8 @@ channels:
     description: |
       Each text frame is one JSON object. The close codes are 1012 (stopping), 1013 (full, not ready,
       or too far behind), 4401 (token missing, bad or expired), 1009 (frame too large), 1003 (binary
-      frame), 1007 (bad UTF-8) and 1008 (bad URL). `openapi.yaml` has the URL's parameters.
+      frame), 1007 (bad UTF-8 or deflate) and 1008 (bad URL). `openapi.yaml` has the URL's parameters.
+      An offer of `permessage-deflate` is accepted, with no context takeover.
     servers: [{ $ref: "#/servers/socket" }]
     messages:
       auth: { $ref: "#/components/messages/auth" }
@@ -113,7 +114,8 @@ components:
     event: { payload: { $ref: "schemas.yaml#/$defs/EventFrame" } }
     reset: { payload: { $ref: "schemas.yaml#/$defs/ResetFrame" } }
     watching: { payload: { $ref: "schemas.yaml#/$defs/WatchingFrame" } }
-    value: { payload: { $ref: "schemas.yaml#/$defs/ValueFrame" } }
+    value:
+      payload: { oneOf: [{ $ref: "schemas.yaml#/$defs/ValueFrame" }, { $ref: "schemas.yaml#/$defs/DeltaFrame" }] }
     no_value: { payload: { $ref: "schemas.yaml#/$defs/NoValueFrame" } }
     unsubscribed: { payload: { $ref: "schemas.yaml#/$defs/UnsubscribedFrame" } }
     status: { payload: { $ref: "schemas.yaml#/$defs/StatusFrame" } }

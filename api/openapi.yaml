@@ -79,7 +79,7 @@ paths:
           schema: { type: integer, maximum: 1000 }
       responses:
         "200":
-          description: A page, of up to about 512 KiB.
+          description: A page, of up to about 512 KiB. It may be gzipped if `Accept-Encoding` names `gzip`.
           content: { application/json: { schema: { $ref: schemas.yaml#/$defs/History } } }
         "410":
           description: The cursor would be reset. The error's `oldest` is the oldest that works.
@@ -95,7 +95,7 @@ paths:
         - $ref: "#/components/parameters/Topic"
       responses:
         "200":
-          description: The value, or why there is none, and how far this region is behind its home.
+          description: The value, or why there is none, and how far this region is behind its home. It may be gzipped, as a page is.
           content:
             application/json:
               schema:

@@ -133,6 +133,7 @@ $defs:
       topic: { $ref: "#/$defs/Topic" }
       cursor: { $ref: "#/$defs/Cursor" }
       every_ms: { enum: [0, 250, 1000, 5000] }
+      delta: { type: boolean, description: Lets a value come as changes to the last. }
   UnsubscribeFrame:
     description: Ends a subscription or a watch. It is always answered.
     type: object
@@ -225,6 +226,17 @@ $defs:
       epoch: { $ref: "#/$defs/Epoch" }
       seq: { $ref: "#/$defs/Seq" }
       data: { $ref: "#/$defs/Data" }
+  DeltaFrame:
+    description: The newest event, as changes to the last value that this watch was sent. Only if it asked.
+    type: object
+    required: [type, topic, epoch, seq, base, delta]
+    properties:
+      type: { const: value }
+      topic: { $ref: "#/$defs/Topic" }
+      epoch: { $ref: "#/$defs/Epoch" }
+      seq: { $ref: "#/$defs/Seq" }
+      base: { $ref: "#/$defs/Seq" }
+      delta: { type: string, description: "In Fossil's delta format, from the bytes of that value's `data` to this one's." }
   NoValueFrame:
     description: There is no current value.
     type: object

@@ -130,6 +130,7 @@ func (c *connection) serve(ctx context.Context, url string) error {
 	} else if err != nil {
 		return err
 	}
+	socket.EnableWriteCompression(false) // Requests are too short to gain.
 	// A slow link looks like a dead replica, so repeated timeouts double the time allowed.
 	s, openedAt := newSession(c, socket, token, silenceLimit<<min(max(0, c.timeouts-1), 4)), time.Now()
 	err = s.run(ctx)

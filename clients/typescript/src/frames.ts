@@ -6,7 +6,7 @@ export type Request =
   | { type: 'auth'; token: string }
   | { type: 'heartbeat'; seconds: number; seal?: string }
   | { type: 'subscribe'; topic: string; cursor?: string; last?: number }
-  | { type: 'watch'; topic: string; cursor?: string; every_ms: number }
+  | { type: 'watch'; topic: string; cursor?: string; every_ms: number; delta?: true }
   | { type: 'join'; topic: string; id: string; state: unknown }
   | { type: 'leave'; topic: string; id: string }
   | { type: 'unsubscribe'; topic: string };
@@ -35,6 +35,7 @@ export type ErrorFrame = Details & {
 export type WatchFrame = { topic: string; epoch: string } & (
   | { type: 'watching'; head: number }
   | { type: 'value'; seq: number; data: unknown }
+  | { type: 'value'; seq: number; base: number; delta: string }
   | { type: 'no_value'; seq: number; reason: NoValueReason }
 );
 

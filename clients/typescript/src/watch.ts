@@ -1,5 +1,6 @@
 import { reconnectMs } from './backoff.ts';
 import { type Host, PASSING_ERRORS, stateOf } from './channel.ts';
+import { applyDelta } from './delta.ts';
 import { type LanternError, notify, refusalOf } from './error.ts';
 import type { ErrorFrame, NoValueReason, WatchFrame } from './frames.ts';
 import { eventOf, type LanternEvent, type Position, type TopicState } from './subscription.ts';
@@ -47,6 +48,8 @@ export class Watch {
   #isCaughtUp = false;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #failures = 0;
+  /** A delta has not fitted, and the next might fail in the same way. */
+  #wantsWholeValues = false;
 
   constructor(topic: string, host: Host) {
     this.#topic = topic;
@@ -109,10 +112,16 @@ export class Watch {
     } else {
       const { topic, epoch, seq } = frame;
       const cursor = `${epoch}-${seq}`;
-      this.#latest =
-        frame.type === 'value'
-          ? eventOf(cursor, frame, text)
-          : { topic, seq, cursor, reason: frame.reason };
+      if (frame.type === 'no_value') this.#latest = { topic, seq, cursor, reason: frame.reason };
+      else if (!('delta' in frame)) this.#latest = eventOf(cursor, frame, text);
+      else {
+        const value = rebuild(this.#latest, `${epoch}-${frame.base}`, frame.delta);
+        if (!value) {
+          this.#askForWholeValues();
+          return;
+        }
+        this.#latest = { topic, seq, cursor, ...value };
+      }
       if (epoch !== this.#answer?.epoch) this.#answer = { epoch, head: seq };
     }
     const { seq = -1, cursor } = this.#latest ?? {};
@@ -156,7 +165,15 @@ export class Watch {
       topic: this.#topic,
       cursor: this.#latest?.cursor,
       every_ms: this.#everyMs,
+      delta: this.#wantsWholeValues ? undefined : true,
     });
+  }
+
+  #askForWholeValues(): void {
+    this.#wantsWholeValues = true;
+    this.#leave();
+    this.#ask();
+    this.settle();
   }
 
   #leave(): void {
@@ -190,5 +207,16 @@ export class Watch {
       if (error.code !== 'forbidden') notify(options.onState, 'closed');
       notify(options.onError ?? this.#host.report, error);
     }
+  }
+}
+
+/** Undefined on any doubt. The data is parsed anew, since a watcher may have changed the last. */
+function rebuild(held: LanternEvent | NoValue | undefined, baseCursor: string, delta: string) {
+  if (held?.cursor !== baseCursor || 'reason' in held) return undefined;
+  try {
+    const json = applyDelta(held.json, delta);
+    return { data: JSON.parse(json) as unknown, json };
+  } catch {
+    return undefined;
   }
 }

@@ -19,6 +19,7 @@ const watch = (cursor?: string, every_ms = 0) => ({
   topic: TOPIC,
   ...(cursor && { cursor }),
   every_ms,
+  delta: true,
 });
 const watching = (head: number, epoch = 'e') => ({ type: 'watching', topic: TOPIC, epoch, head });
 const value = (seq: number, epoch = 'e') => ({

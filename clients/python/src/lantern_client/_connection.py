@@ -105,6 +105,5 @@ class Connection:
         return await connect(
             f"ws{url.removeprefix('http')}/v1/ws?heartbeat={HEARTBEAT_S}&movable=1",
             ssl=(self._shared.ssl_context or True) if url.startswith("https") else None,
-            compression=None,
             ping_interval=None,  # A pong waits behind events, so a slow reader would seem dead.
         )

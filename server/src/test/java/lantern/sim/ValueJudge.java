@@ -1,11 +1,36 @@
 package lantern.sim;
 
 import lantern.base.topic.Cursor;
+import lantern.edge.delivery.DeltaReader;
 import lantern.edge.delivery.Frame;
 
 /** Holds what a watcher is sent against the true history. */
 final class ValueJudge {
   private ValueJudge() {}
+
+  /**
+   * Returns the value that the watcher now shows.
+   *
+   * @param shown null unless this watch's last frame was a value
+   */
+  static byte[] rebuild(Judge judge, Cursor held, byte[] shown, Frame.Delta sent) {
+    var at = sent.at();
+    Judge.require(
+        shown != null && held.equals(new Cursor(at.epoch(), sent.baseSeq())),
+        "a delta starts from the value that its watch last sent");
+    Judge.require(at.seq() > held.seq(), "a watcher's numbers only rise");
+    byte[] data = DeltaReader.apply(shown, sent.text()).orElse(null);
+    Judge.require(
+        data != null
+            && (judge.historyIsLost
+                || judge
+                    .truth(sent.topic(), at.epoch())
+                    .event(sent.topic(), at.seq())
+                    .data()
+                    .equals(Batches.name(data))),
+        "a delta rebuilds the event that has that number");
+    return data;
+  }
 
   /**
    * @param held null if it has been sent nothing yet

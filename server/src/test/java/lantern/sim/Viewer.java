@@ -42,6 +42,9 @@ public final class Viewer implements Outlet {
   /** The topics whose values this connection has been sent. */
   private final Set<Topic> valued = new HashSet<>();
 
+  /** The data of each topic's last value on this connection. */
+  private final Map<Topic, byte[]> shown = new HashMap<>();
+
   /** Null unless it watches its topics' values. */
   private final WatchPace pace;
 
@@ -97,6 +100,7 @@ public final class Viewer implements Outlet {
     session = null;
     subscribed.clear();
     valued.clear();
+    shown.clear();
   }
 
   void stall(boolean stalled) {
@@ -153,7 +157,7 @@ public final class Viewer implements Outlet {
     }
     Start start =
         cursors.containsKey(topic) ? new Start.After(cursors.get(topic)) : new Start.First();
-    on.subscribe(topic, pace == null ? start : new Start.Newest(start, pace));
+    on.subscribe(topic, pace == null ? start : new Start.Newest(start, pace, null, true));
   }
 
   private boolean isJust(Frame.Reset reset) {
@@ -239,11 +243,22 @@ public final class Viewer implements Outlet {
         resets.add(reset);
         world.count("subscribers reset");
       }
-      case Frame.Watching(Topic topic, _) ->
-          Judge.require(subscribed.add(topic), "a watch is answered once");
+      case Frame.Watching(Topic topic, _) -> {
+        Judge.require(subscribed.add(topic), "a watch is answered once");
+        shown.remove(topic);
+      }
+      case Frame.Delta delta -> {
+        var topic = delta.topic();
+        Judge.require(subscribed.contains(topic), "a watch is answered first");
+        var held = cursors.put(topic, delta.at());
+        shown.put(topic, ValueJudge.rebuild(judge, held, shown.get(topic), delta));
+        world.count("values delivered");
+        world.count("deltas delivered");
+      }
       case Frame.Latest latest -> {
         Judge.require(subscribed.contains(latest.topic()), "a watch is answered first");
         var held = cursors.put(latest.topic(), latest.at());
+        shown.put(latest.topic(), latest instanceof Frame.Value value ? value.data() : null);
         // One that moves to an old home which is not yet fenced is served as that home's client.
         boolean hasMovedBack =
             valued.add(latest.topic())

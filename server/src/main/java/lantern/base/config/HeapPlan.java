@@ -40,8 +40,10 @@ public final class HeapPlan {
     HALF_SENT_FRAMES(20, 50, 48),
     /** Live events that await their subscribers' turns. */
     TAILS(25, 60, 64),
+    /** Large events with their deflated forms, and the values that deltas start from. */
+    COMPRESSION(8, 15, 24),
     /** Pages that the port has read for subscribers who are behind. */
-    REPLAY_PAGES(80, 150, 256),
+    REPLAY_PAGES(72, 135, 232),
 
     /** Live events on their way from the index to the port's threads. */
     TAPS(15, 0, 128),
@@ -167,6 +169,7 @@ public final class HeapPlan {
       // A user who shares it with a greedy one still has room for three of the largest pages.
       case HISTORY_PAGES -> (heapBytes > 100 * MIB ? 6 : 2) * MIB;
       case HALF_SENT_FRAMES, REPLAY_PAGES -> 2 * MIB;
+      case COMPRESSION -> 0;
       case REVOCATIONS, SUPPORT, ROOMS -> MIB / 8;
       default -> LEAST_BYTES;
     };

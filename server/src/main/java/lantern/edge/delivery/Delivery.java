@@ -105,6 +105,11 @@ public final class Delivery {
     notices = new Notices(noticeBytes);
   }
 
+  /** Gives it room for the values that deltas start from. With none, every value is sent whole. */
+  public void keepDeltaBases(long maxBytes) {
+    values.bases.setMaxBytes(maxBytes);
+  }
+
   public Session open(Outlet outlet, long nowNanos) {
     var round = Collections.min(rounds, Comparator.comparingInt(Bag::size));
     var session = new Session(this, round, outlet, nowNanos);

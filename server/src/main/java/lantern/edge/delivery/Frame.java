@@ -67,6 +67,46 @@ public sealed interface Frame {
     }
   }
 
+  /** A value, as changes to the last one that its watchers were sent. They share it. */
+  final class Delta implements Frame {
+    private final Topic topic;
+    private final Cursor at;
+    private final long baseSeq;
+    private final byte[] text;
+    private byte @Nullable [] opening;
+
+    Delta(Topic topic, Cursor at, long baseSeq, byte[] text) {
+      this.topic = topic;
+      this.at = at;
+      this.baseSeq = baseSeq;
+      this.text = text;
+    }
+
+    public Topic topic() {
+      return topic;
+    }
+
+    public Cursor at() {
+      return at;
+    }
+
+    /** In the same epoch. */
+    public long baseSeq() {
+      return baseSeq;
+    }
+
+    /** A JSON string, in Fossil's delta format. */
+    public byte[] text() {
+      return text;
+    }
+
+    /** The text before its base, encoded for the first watcher to ask. */
+    public byte[] opening(Function<Delta, byte[]> encoder) {
+      if (opening == null) opening = encoder.apply(this);
+      return opening;
+    }
+  }
+
   record Unsubscribed(String topic) implements Frame {
     /** Every page unsubscribes from no topic every few seconds, to prove that it keeps up. */
     public static final Unsubscribed ROUND_TRIP = new Unsubscribed("");

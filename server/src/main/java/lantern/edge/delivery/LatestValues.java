@@ -28,6 +28,8 @@ public final class LatestValues {
     }
   }
 
+  final DeltaBases bases = new DeltaBases();
+
   /** Oldest first. */
   private final SequencedMap<TopicFeed, Recent> recent = new LinkedHashMap<>();
 

@@ -41,9 +41,10 @@ public sealed interface Start {
    * @param held what the client has, if that is a cursor
    * @param room the topic that the client joined, if this watches its roster
    */
-  record Newest(Start held, WatchPace pace, @Nullable Topic room) implements Start {
+  record Newest(Start held, WatchPace pace, @Nullable Topic room, boolean takesDeltas)
+      implements Start {
     public Newest(Start held, WatchPace pace) {
-      this(held, pace, null);
+      this(held, pace, null, false);
     }
   }
 
@@ -54,7 +55,7 @@ public sealed interface Start {
   default boolean hasCursor() {
     return this instanceof After
         || this instanceof Given
-        || (this instanceof Newest(Start held, _, _) && held.hasCursor());
+        || (this instanceof Newest(Start held, _, _, _) && held.hasCursor());
   }
 
   /** The cursor that this stands for on a topic with that head. */
@@ -66,7 +67,7 @@ public sealed interface Start {
       case After(Cursor cursor) -> cursor;
       case Given(Cursor cursor) -> cursor.renamedFor(topic);
       case Last(int count) -> new Cursor(head.epoch(), Math.max(0, head.seq() - count));
-      case Newest(Start held, _, _) when held.hasCursor() -> held.on(topic, head);
+      case Newest(Start held, _, _, _) when held.hasCursor() -> held.on(topic, head);
       case Newest _ -> new Cursor(head.epoch(), ValueWatch.NOTHING_HELD);
       case Malformed _, Mistaken _ -> throw new IllegalStateException("a mistake is refused first");
     };
@@ -82,10 +83,10 @@ public sealed interface Start {
   }
 
   /** A watch by a client that holds this cursor. */
-  default Start watchedEvery(String millis) {
+  default Start watchedEvery(String millis, boolean takesDeltas) {
     if (this instanceof Malformed) return this;
     return WatchPace.parse(millis)
-        .<Start>map(it -> new Newest(this, it))
+        .<Start>map(it -> new Newest(this, it, null, takesDeltas))
         .orElse(new Mistaken(WatchPace.RULE));
   }
 

@@ -185,8 +185,8 @@ final class Subscriptions {
   private void add(TopicFeed feed, ClientRequests.Subscribe request, Cursor head, long nowNanos) {
     Cursor at = request.start().on(feed.topic, head);
     Subscription subscription =
-        request.start() instanceof Start.Newest(_, WatchPace pace, _)
-            ? new ValueWatch(session, feed, at, request, pace, delivery.values, nowNanos)
+        request.start() instanceof Start.Newest watch
+            ? new ValueWatch(session, feed, at, request, watch, delivery.values, nowNanos)
             : new EventSubscription(session, feed, at, request, nowNanos);
     delivery.usage.follow(feed, all(), nowNanos);
     byTopic.put(feed.topic, subscription);

@@ -23,7 +23,11 @@ final class ValueWatch extends Subscription {
   final @Nullable Topic room;
 
   private final WatchPace pace;
+  private final boolean takesDeltas;
   private final LatestValues values;
+
+  /** The last value that it was sent, if a delta may start from that. */
+  private DeltaBases.@Nullable Base base;
 
   /** The feed's epoch, while that seems to be earlier than the client's own. */
   private @Nullable Epoch outdated;
@@ -40,12 +44,13 @@ final class ValueWatch extends Subscription {
       TopicFeed feed,
       Cursor at,
       ClientRequests.Subscribe request,
-      WatchPace pace,
+      Start.Newest watch,
       LatestValues values,
       long nowNanos) {
     super(session, feed, at, request, nowNanos);
-    this.room = request.start() instanceof Start.Newest it ? it.room() : null;
-    this.pace = pace;
+    this.room = watch.room();
+    this.pace = watch.pace();
+    this.takesDeltas = watch.takesDeltas();
     this.values = values;
     feed.watchers++;
   }
@@ -122,6 +127,8 @@ final class ValueWatch extends Subscription {
   void end() {
     super.end();
     if (isResting) values.resting(pace).remove(this);
+    if (base != null) base.release();
+    base = null;
     if (--feed.watchers == 0) values.forget(feed);
   }
 
@@ -142,13 +149,23 @@ final class ValueWatch extends Subscription {
     Cursor at = latest.at();
     if (isResting || !at.epoch().equals(feed.epoch()) || !lacks(at.seq())) return true;
     byte[] data = latest instanceof Frame.Value value ? value.data() : NO_DATA;
+    var delta = base != null && latest instanceof Frame.Value value ? base.deltaTo(value) : null;
+    if (delta != null) data = delta.text();
     if (!maySend(data)) return false;
     epoch = feed.epoch();
     seq = at.seq();
-    if (!session.outlet().withholds(latest)) session.deliver(feed, latest, data);
+    if (!session.outlet().withholds(latest)) {
+      session.deliver(feed, delta == null ? latest : delta, data);
+      if (takesDeltas) takeAsBase(latest);
+    }
     sentNanos = session.nowNanos();
     isResting = pace != WatchPace.AT_ONCE && values.resting(pace).add(this);
     return true;
+  }
+
+  private void takeAsBase(Frame.Latest sent) {
+    if (base != null) base.release();
+    base = values.bases.hold(feed, sent);
   }
 
   private boolean lacksHead() {

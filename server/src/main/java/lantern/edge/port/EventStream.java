@@ -186,7 +186,7 @@ final class EventStream extends Subscriber {
   }
 
   private Start startOf(int index, Start from) {
-    if (index >= subscribed) return from.watchedEvery(everyMillis);
+    if (index >= subscribed) return from.watchedEvery(everyMillis, false);
     boolean hasNoneYet = from instanceof Start.Unplaced && !last.equals("0");
     return (hasNoneYet ? new Start.Latest() : from).orLast(last);
   }
@@ -226,6 +226,7 @@ final class EventStream extends Subscriber {
       case Frame.Subscribed answer -> moveTo(answer.topic(), answer.at());
       case Frame.Watching answer -> unserved.remove(answer.topic().name());
       case Frame.Latest latest -> moveTo(latest.topic(), latest.at());
+      case Frame.Delta delta -> moveTo(delta.topic(), delta.at());
       case Frame.Reset reset -> moveTo(reset.topic(), reset.at());
       // The client cannot ask for one topic again, so it has to come back for all of them.
       case Frame.Failure failure -> {
@@ -330,7 +331,7 @@ final class EventStream extends Subscriber {
     last = query.single("last").orElse(last);
     everyMillis = query.single("every_ms").orElse(everyMillis);
     var anew = new Start.Latest();
-    for (Start tried : List.of(anew.orLast(last), anew.watchedEvery(everyMillis))) {
+    for (Start tried : List.of(anew.orLast(last), anew.watchedEvery(everyMillis, false))) {
       if (tried instanceof Start.Mistaken(String advice)) throw Refusal.badRequest(advice);
     }
     if (named.isEmpty()) throw Refusal.badRequest("the URL needs ?topic= or ?watch=");

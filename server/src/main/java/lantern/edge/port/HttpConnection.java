@@ -35,6 +35,7 @@ import java.util.function.BiFunction;
 import lantern.base.access.Access;
 import lantern.base.access.Verdict;
 import lantern.edge.delivery.ErrorCode;
+import lantern.edge.port.compression.Offers;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.protocol.ArrivalWindow;
 import lantern.edge.port.protocol.BrowserClient;
@@ -331,6 +332,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
         if (!hasShare()) shard.evictions.addReader(this);
         ClientAdmission.Reason bar = shard.admission.barToReading().orElse(null);
         if (bar != null) throw ClientAdmission.asRefusal(bar);
+        if (Offers.takesGzip(request)) exchange.encoding = shard.compressor::gzip;
         shard.histories.read(
             Query.of(request.uri()),
             path.equals("/v1/value"),

@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
+import java.util.zip.DataFormatException;
 import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
 import lantern.base.topic.Topic;
@@ -31,6 +32,7 @@ import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Session;
 import lantern.edge.delivery.Start;
+import lantern.edge.port.compression.Offers;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.protocol.ClientFrame;
 import lantern.edge.port.protocol.Fragments;
@@ -65,12 +67,21 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   private static final int FINAL_PING = 0x89;
   private static final int FINAL_PONG = 0x8a;
 
+  // From RFC 7692, section 6, and RFC 1951, section 3.2.4.
+  private static final int DEFLATED_RSV = 4;
+  private static final int FINAL_DEFLATED_TEXT = FINAL_TEXT | DEFLATED_RSV << 4;
+  private static final int STORED_BLOCK_HEAD_BYTES = 5;
+
+  /** More than an ordinary request has. One read can bring a thousand that inflate to as much. */
+  private static final int COSTLY_MESSAGE_BYTES = 2048;
+
   /** RFC 6455, section 4.2.2: a refused handshake must say which version would do. */
   static final HttpReply BAD_HANDSHAKE =
       HttpReply.of(Refusal.badRequest("connect with a version 13 WebSocket"))
           .with("sec-websocket-version: 13\r\n");
 
   private @Nullable FrameDecoder decoder;
+  private boolean takesDeflate;
   private boolean authenticated;
   private boolean closing;
 
@@ -113,13 +124,17 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   @Override
   void greet(HttpRequest request) {
-    decoder = new FrameDecoder(wire.valve);
+    String extension = Offers.answerToDeflate(request);
+    takesDeflate = !extension.isEmpty();
+    decoder = new FrameDecoder(wire.valve, takesDeflate);
     wire.channel().pipeline().addLast("frames", decoder).addLast("subscriber", this);
     String response =
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
             + "Sec-WebSocket-Accept: "
             + accept(request.headers().get(SEC_WEBSOCKET_KEY))
-            + "\r\n\r\n";
+            + "\r\n"
+            + extension
+            + "\r\n";
     wire.put(response.getBytes(ISO_8859_1));
   }
 
@@ -141,6 +156,8 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     isAwaited = false;
     if (rosters != null) rosters.attendee.noteHeard();
     switch (message) {
+      case WebSocketFrame frame when hasStrayBits(frame) ->
+          close(WebSocketCloseStatus.PROTOCOL_ERROR);
       case TextWebSocketFrame _, ContinuationWebSocketFrame _ ->
           readText((WebSocketFrame) message, session);
       case PingWebSocketFrame ping -> {
@@ -194,7 +211,19 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     if (pings != null && pings.replaces(frame)) return;
     var json = jsonOf(frame);
     announceIfLarge(json);
-    put(json);
+    byte[] deflated = takesDeflate ? shard.compressor.endOfFrame(json.data()) : null;
+    if (deflated == null) put(json);
+    else putDeflated(json, deflated);
+  }
+
+  /** The opening goes in a stored block, so that an event and a value can share the same end. */
+  private void putDeflated(FrameJson json, byte[] end) {
+    int stored = json.lengthUpToData();
+    putHeader(FINAL_DEFLATED_TEXT, STORED_BLOCK_HEAD_BYTES + stored + end.length);
+    wire.put(0);
+    putBigEndian(Integer.reverseBytes(~stored << 16 | stored), 4);
+    json.writeUpToData(wire);
+    wire.put(end);
   }
 
   @Override
@@ -301,16 +330,42 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     return rosters;
   }
 
+  /** Only the first frame of a text can say that it is deflated. */
+  private static boolean hasStrayBits(WebSocketFrame frame) {
+    return frame.rsv() != 0
+        && !(frame.rsv() == DEFLATED_RSV && frame instanceof TextWebSocketFrame);
+  }
+
   private void readText(WebSocketFrame frame, Session session) {
-    var message = unfinished == null ? new Fragments() : unfinished;
+    var message = unfinished == null ? new Fragments(frame.rsv() == DEFLATED_RSV) : unfinished;
     unfinished = frame.isFinalFragment() ? null : message;
     if (!message.add(frame.content())) {
       close(WebSocketCloseStatus.MESSAGE_TOO_BIG);
     } else if (frame.isFinalFragment()) {
-      byte[] text = message.whole();
-      if (ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8)) readRequest(text, session);
-      else close(WebSocketCloseStatus.INVALID_PAYLOAD_DATA);
+      if (message.isDeflated) readDeflated(message.whole(), session);
+      else readMessage(message.whole(), session);
     }
+  }
+
+  private void readDeflated(byte[] message, Session session) {
+    byte[] text;
+    try {
+      text = shard.inflater.inflate(message);
+    } catch (DataFormatException notDeflate) {
+      close(WebSocketCloseStatus.INVALID_PAYLOAD_DATA);
+      return;
+    }
+    if (text == null) {
+      close(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+      return;
+    }
+    readMessage(text, session);
+    if (message.length + text.length > COSTLY_MESSAGE_BYTES) shard.awaitTurn(wire.valve);
+  }
+
+  private void readMessage(byte[] text, Session session) {
+    if (ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8)) readRequest(text, session);
+    else close(WebSocketCloseStatus.INVALID_PAYLOAD_DATA);
   }
 
   private void readRequest(byte[] text, Session session) {

@@ -81,7 +81,7 @@ public final class RosterWatches {
   }
 
   void watch(Topic roster, Topic room) {
-    session.subscribe(roster, new Start.Newest(new Start.Latest(), WatchPace.AT_ONCE, room));
+    session.subscribe(roster, new Start.Newest(new Start.Latest(), WatchPace.AT_ONCE, room, false));
   }
 
   void unwatch(Topic roster) {

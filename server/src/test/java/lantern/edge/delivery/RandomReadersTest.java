@@ -122,7 +122,8 @@ class RandomReadersTest {
           assertEquals(true, asked.get(named(name)).poll());
           assertEquals(code == ErrorCode.ALREADY_SUBSCRIBED, cursors.containsKey(named(name)));
         }
-        case Frame.Watching _, Frame.Latest _ -> throw new AssertionError("it watches nothing");
+        case Frame.Watching _, Frame.Latest _, Frame.Delta _ ->
+            throw new AssertionError("it watches nothing");
         case Frame.Status _, Frame.Ping _, Frame.Authed _, Frame.NewSeal _ -> {}
       }
     }

@@ -159,6 +159,7 @@ final class Scene {
       case Frame.Reset reset -> reset.reason() + " " + reset.at().seq();
       case Frame.Watching watching -> "watching " + watching.head().seq();
       case Frame.Value value -> "value " + value.at().seq();
+      case Frame.Delta delta -> "delta " + delta.baseSeq() + " to " + delta.at().seq();
       case Frame.NoValue none -> "none " + none.reason() + " " + none.at().seq();
       case Frame.Unsubscribed _ -> "unsubscribed";
       case Frame.Status status -> status.state().toString();

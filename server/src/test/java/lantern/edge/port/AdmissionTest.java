@@ -337,7 +337,8 @@ class AdmissionTest {
         Port.ROOMY.replayBytes(),
         1 << 20,
         Port.ROOMY.clientBytes(),
-        1 << 20);
+        1 << 20,
+        Port.ROOMY.compressionBytes());
   }
 
   private static PortLimits withInputBytes(int bytes) {
@@ -354,6 +355,7 @@ class AdmissionTest {
         Port.ROOMY.replayBytes(),
         1 << 20,
         Port.ROOMY.clientBytes(),
-        1 << 20);
+        1 << 20,
+        Port.ROOMY.compressionBytes());
   }
 }

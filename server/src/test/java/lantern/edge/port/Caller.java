@@ -22,9 +22,13 @@ import javax.net.ssl.SSLSocket;
  * returned by it, a single quote stands for a double one.
  */
 final class Caller implements AutoCloseable {
-  record Response(int status, String head, String body) {}
+  record Response(int status, String head, byte[] bytes) {
+    String body() {
+      return text(bytes);
+    }
+  }
 
-  record Message(int opcode, byte[] payload) {}
+  record Message(int opcode, int reservedBits, byte[] payload) {}
 
   private final Socket socket;
   private DataInputStream in;
@@ -65,7 +69,7 @@ final class Caller implements AutoCloseable {
       if (line.startsWith("content-length: ")) length = Integer.parseInt(line.substring(16));
     }
     if (head.indexOf("transfer-encoding: chunked") >= 0) in = new DataInputStream(new Chunks(in));
-    return new Response(status, head.toString(), text(in.readNBytes(length)));
+    return new Response(status, head.toString(), in.readNBytes(length));
   }
 
   /** A chunked body. It fails unless every length is exact and the last chunk comes. */
@@ -100,8 +104,8 @@ final class Caller implements AutoCloseable {
 
   Caller expect(int status, String inBody) throws IOException {
     Response response = response();
-    assertEquals(status, response.status, response.body);
-    assertTrue(response.body.contains(inBody), response.body);
+    assertEquals(status, response.status, response.body());
+    assertTrue(response.body().contains(inBody), response.body());
     return this;
   }
 
@@ -129,6 +133,11 @@ final class Caller implements AutoCloseable {
   }
 
   Caller upgradeAt(String target, String... headers) throws IOException {
+    handshake(target, headers);
+    return this;
+  }
+
+  Response handshake(String target, String... headers) throws IOException {
     String handshake =
         "Connection: keep-alive, Upgrade\r\nUpgrade: WebSocket\r\nSec-WebSocket-Version: 13\r\n"
             + "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==";
@@ -136,7 +145,7 @@ final class Caller implements AutoCloseable {
     Response response = response();
     assertEquals(101, response.status);
     assertTrue(response.head.contains("s3pPLMBiTxaQ9kYGzzhZRbK+xOo="));
-    return this;
+    return response;
   }
 
   Caller say(String json) throws IOException {
@@ -162,11 +171,11 @@ final class Caller implements AutoCloseable {
   }
 
   Message message() throws IOException {
-    int opcode = in.readUnsignedByte() & 0xf;
+    int first = in.readUnsignedByte();
     int length = in.readUnsignedByte();
     if (length == 126) length = in.readUnsignedShort();
     else if (length == 127) length = (int) in.readLong();
-    return new Message(opcode, in.readNBytes(length));
+    return new Message(first & 0xf, first >> 4 & 7, in.readNBytes(length));
   }
 
   /** The next frame that is not a status, if it is text. */

@@ -39,7 +39,8 @@ class GreedyClientsTest {
             Port.ROOMY.replayBytes(),
             1 << 20,
             Port.ROOMY.clientBytes(),
-            1 << 20);
+            1 << 20,
+            Port.ROOMY.compressionBytes());
     var port = new Port(limits, Transport.best());
     for (String user : users) port.grants.put(user, Grant.EVERYTHING);
     return port;

@@ -48,7 +48,8 @@ class KeptBytesTest {
             plenty,
             grantBytes,
             Port.ROOMY.clientBytes(),
-            1 << 20),
+            1 << 20,
+            Port.ROOMY.compressionBytes()),
         Transport.best());
   }
 
@@ -105,8 +106,20 @@ class KeptBytesTest {
     int plenty = 4 << 20;
     var limits =
         new PortLimits(
-            1, 1000, 9000, plenty, plenty, plenty, plenty, plenty, plenty, plenty, plenty, 99_000,
-            1 << 20);
+            1,
+            1000,
+            9000,
+            plenty,
+            plenty,
+            plenty,
+            plenty,
+            plenty,
+            plenty,
+            plenty,
+            plenty,
+            99_000,
+            1 << 20,
+            Port.ROOMY.compressionBytes());
     try (var port = new Port(limits, Transport.best())) {
       port.grants.put("wide", listing("lisbon/wide", 300));
       port.grants.put("quiet", listing("lisbon/quiet", 3));

@@ -207,7 +207,8 @@ class PastCapacityTest {
             7 << 20,
             1 << 20,
             Port.ROOMY.clientBytes(),
-            1 << 20);
+            1 << 20,
+            Port.ROOMY.compressionBytes());
     var port = new Port(limits, Transport.best());
     port.publisher = (drafts, _, answer) -> answers.add(() -> answer.accept(port.store(drafts)));
     return port;

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import lantern.base.config.HeapPlan;
+import lantern.edge.port.compression.RecentEvents;
 import lantern.edge.port.limits.Counters;
 import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.SpillFile;
@@ -57,7 +58,17 @@ class ShardTest {
         var spill = new SpillFile(port.folder.resolve("other"), 16 << 20, () -> true)) {
       var results = new Counters(Stream.of());
       var admission = port.gateway.admission;
-      var _ = new Shard(loop, port.parts, false, Port.ROOMY, admission, results, spill, pressure);
+      var _ =
+          new Shard(
+              loop,
+              port.parts,
+              false,
+              Port.ROOMY,
+              admission,
+              results,
+              spill,
+              new RecentEvents(0),
+              pressure);
       assertInstanceOf(NoSuchElementException.class, fault.get(20, SECONDS));
     } finally {
       loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();

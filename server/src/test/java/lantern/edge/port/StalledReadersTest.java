@@ -187,7 +187,8 @@ class StalledReadersTest {
         Port.ROOMY.replayBytes(),
         1 << 20,
         Port.ROOMY.clientBytes(),
-        1 << 20);
+        1 << 20,
+        Port.ROOMY.compressionBytes());
   }
 
   /** One after another, each on a topic of its own. */

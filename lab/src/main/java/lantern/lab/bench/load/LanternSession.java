@@ -139,7 +139,7 @@ abstract sealed class LanternSession extends ViewerSession {
 
     private static final long CLOCK_HOLDS_MICROS = 60 * Crew.MICROS_A_SECOND;
 
-    private final WebSocketTransport socket = new WebSocketTransport(this, null);
+    private final WebSocketTransport socket = WebSocketTransport.offeringDeflate(this);
 
     /** 0 while no round trip is under way. */
     private long askedMicros;

@@ -23,18 +23,35 @@ public final class WebSocketTransport extends HttpTransport {
   private static final int PING = 9;
   private static final int PONG = 10;
   private static final int FINAL = 0x80;
+  private static final int DEFLATED = 0x40;
   private static final int MASKED = 0x80;
   private static final int LENGTH_IN_TWO_BYTES = 126;
   private static final int LENGTH_IN_EIGHT_BYTES = 127;
   private static final int HEADER_MAX_BYTES = 14;
   private static final byte[] NORMAL_CLOSURE = {0x03, (byte) 0xe8, 'B', 'y', 'e'};
 
+  /** As Chromium spells it. */
+  private static final String DEFLATE_OFFER =
+      "sec-websocket-extensions: permessage-deflate; client_max_window_bits\r\n";
+
+  private static final String DEFLATE_ANSWER =
+      "permessage-deflate; server_no_context_takeover; client_no_context_takeover";
+
   private final @Nullable String subprotocol;
+  private boolean offersDeflate;
+  private boolean deflates;
   private String key = "";
 
   public WebSocketTransport(Ends ends, @Nullable String subprotocol) {
     super(ends);
     this.subprotocol = subprotocol;
+  }
+
+  /** If the server accepts, every text that it sends is deflated, as a browser's is. */
+  public static WebSocketTransport offeringDeflate(Ends ends) {
+    var transport = new WebSocketTransport(ends, null);
+    transport.offersDeflate = true;
+    return transport;
   }
 
   @Override
@@ -47,11 +64,15 @@ public final class WebSocketTransport extends HttpTransport {
         path,
         ("upgrade: websocket\r\nconnection: upgrade\r\nsec-websocket-key: " + key + "\r\n")
             + (subprotocol == null ? "" : "sec-websocket-protocol: " + subprotocol + "\r\n")
+            + (offersDeflate ? DEFLATE_OFFER : "")
             + "sec-websocket-version: 13\r\n");
   }
 
   @Override
   boolean agreed(String status, Map<String, String> headers) {
+    String extension = headers.get("sec-websocket-extensions");
+    deflates = extension != null;
+    if (deflates && !(offersDeflate && DEFLATE_ANSWER.equals(extension))) return false;
     try {
       byte[] hash =
           MessageDigest.getInstance("SHA-1").digest((key + ACCEPT_SUFFIX).getBytes(US_ASCII));
@@ -64,7 +85,9 @@ public final class WebSocketTransport extends HttpTransport {
 
   /** A frame for each, in one write. */
   public void sendTexts(List<String> texts) {
-    send(TEXT, texts.stream().map(text -> text.getBytes(US_ASCII)).toArray(byte[][]::new));
+    var payloads = texts.stream().map(text -> text.getBytes(US_ASCII));
+    if (deflates) payloads = payloads.map(MessageDeflate.OF_THREAD.get()::deflate);
+    send(deflates ? DEFLATED | TEXT : TEXT, payloads.toArray(byte[][]::new));
   }
 
   public void sendBinary(byte[] payload) {
@@ -90,6 +113,11 @@ public final class WebSocketTransport extends HttpTransport {
     int end = start + (int) length;
     switch (first & ~FINAL) {
       case CONTINUATION, TEXT, BINARY -> ends.message(bytes, start, end);
+      case DEFLATED | TEXT -> {
+        if (!deflates) throw new IOException("a frame is deflated unasked");
+        byte[] text = MessageDeflate.OF_THREAD.get().inflate(bytes, start, end);
+        ends.message(text, 0, text.length);
+      }
       case PING -> send(PONG, Arrays.copyOfRange(bytes, start, end));
       case PONG -> {}
       case CLOSE -> ends.close();

@@ -23,6 +23,7 @@ import lantern.base.config.HeapPlan.Budget;
  * @param grantBytes of the patterns that WebSockets keep from large tokens
  * @param clientBytes of what clients keep for as long as they stay: see {@link ClientHeap}
  * @param revocationBytes for each thread, of recent revocations
+ * @param compressionBytes a quarter for deflated events, and the rest for the bases of deltas
  */
 public record PortLimits(
     int shards,
@@ -37,7 +38,8 @@ public record PortLimits(
     long replayBytes,
     long grantBytes,
     long clientBytes,
-    long revocationBytes) {
+    long revocationBytes,
+    long compressionBytes) {
   private static final int FILES_RESERVED = 1000;
   private static final int FILES_PER_PEER = 4;
 
@@ -79,7 +81,8 @@ public record PortLimits(
         plan.bytes(Budget.REPLAY_PAGES) / shards,
         clientBytes / 2,
         clientBytes,
-        plan.bytes(Budget.REVOCATIONS) / plan.portThreads());
+        plan.bytes(Budget.REVOCATIONS) / plan.portThreads(),
+        plan.bytes(Budget.COMPRESSION));
   }
 
   /** Of large frames on their way to the spill file: the last third of their budget. */

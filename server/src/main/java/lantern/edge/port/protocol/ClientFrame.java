@@ -37,6 +37,7 @@ public sealed interface ClientFrame {
     byte[] state = null;
     String last = "0";
     String everyMillis = "0";
+    boolean takesDeltas = false;
     Start start = new Start.Latest();
     for (String name; (name = json.nextMember()) != null; ) {
       switch (name) {
@@ -53,6 +54,7 @@ public sealed interface ClientFrame {
         case "state" -> state = json.value();
         case "last" -> last = json.takeNull() ? "0" : new String(json.value(), UTF_8);
         case "every_ms" -> everyMillis = json.takeNull() ? "0" : new String(json.value(), UTF_8);
+        case "delta" -> takesDeltas = !json.takeNull() && json.bool("delta");
         default -> json.skipValue();
       }
     }
@@ -60,7 +62,8 @@ public sealed interface ClientFrame {
     return switch (required(type, "type")) {
       case "auth" -> new Auth(required(token, "token"));
       case "subscribe" -> new Subscribe(required(topic, "topic"), start.orLast(last));
-      case "watch" -> new Subscribe(required(topic, "topic"), start.watchedEvery(everyMillis));
+      case "watch" ->
+          new Subscribe(required(topic, "topic"), start.watchedEvery(everyMillis, takesDeltas));
       case "unsubscribe" -> new Unsubscribe(required(topic, "topic"));
       case "join" ->
           new Join(required(topic, "topic"), id, state == null ? "null".getBytes(UTF_8) : state);

@@ -1,6 +1,7 @@
 package lantern.edge.port.protocol;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import lantern.base.seal.Seal;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ public final class Exchange {
   /** They replace those that the request showed, whatever its reply is. */
   public List<Seal> seals = List.of();
 
+  /** Applied to its reply. */
+  public UnaryOperator<HttpReply> encoding = UnaryOperator.identity();
+
   private final Runnable onAnswer;
   private @Nullable HttpReply reply;
   private @Nullable Runnable release;
@@ -30,7 +34,7 @@ public final class Exchange {
   /** Only the first answer counts. */
   public void answer(HttpReply answer) {
     if (reply != null) return;
-    reply = answer;
+    reply = encoding.apply(answer);
     onAnswer.run();
   }
 

@@ -9,11 +9,17 @@ import java.util.Arrays;
  * fragment.
  */
 public final class Fragments {
-  static final int MESSAGE_MAX_BYTES = 32 * 1024;
+  public static final int MESSAGE_MAX_BYTES = 32 * 1024;
   private static final byte[] NONE = {};
+
+  public final boolean isDeflated;
 
   private byte[] bytes = NONE;
   private int length;
+
+  public Fragments(boolean isDeflated) {
+    this.isDeflated = isDeflated;
+  }
 
   /** False if the message would be too long. */
   public boolean add(ByteBuf fragment) {

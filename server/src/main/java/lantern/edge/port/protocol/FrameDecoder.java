@@ -15,10 +15,14 @@ public final class FrameDecoder extends WebSocket13FrameDecoder {
           .closeOnProtocolViolation(false)
           .build();
 
+  /** It lets all three reserved bits through, so its user must check them. */
+  private static final WebSocketDecoderConfig WITH_EXTENSIONS =
+      DECODING.toBuilder().allowExtensions(true).build();
+
   private final Valve valve;
 
-  public FrameDecoder(Valve valve) {
-    super(DECODING);
+  public FrameDecoder(Valve valve, boolean hasExtension) {
+    super(hasExtension ? WITH_EXTENSIONS : DECODING);
     this.valve = valve;
   }
 

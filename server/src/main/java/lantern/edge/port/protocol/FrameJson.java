@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * array that the log gave. The number is an event's seq or a status's lag, whose openings are
  * encoded once for all. Any other frame is all opening.
  */
-public record FrameJson(byte[] opening, long number, byte[] data) {
+public record FrameJson(byte[] opening, long number, byte[] dataName, byte[] data) {
   private static final byte[] DATA_NAME = ",\"data\":".getBytes(UTF_8);
+  private static final byte[] DELTA_NAME = ",\"delta\":".getBytes(UTF_8);
   private static final byte[] NO_DATA = {};
   private static final long NO_NUMBER = -1;
   private static final FrameJson PING = withoutData(typed("ping"));
@@ -35,6 +36,10 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
 
   /** Each home's latest, which a whole storm of viewers is sent. */
   private static final Map<Region, SealFrame> SEALS = new ConcurrentHashMap<>();
+
+  public FrameJson(byte[] opening, long number, byte[] data) {
+    this(opening, number, DATA_NAME, data);
+  }
 
   public static FrameJson of(Frame frame) {
     return switch (frame) {
@@ -51,6 +56,12 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
               value.opening(it -> positioned("value", it.topic(), it.at()).toBytes()),
               NO_NUMBER,
               value.data());
+      case Frame.Delta delta ->
+          new FrameJson(
+              delta.opening(it -> positioned("value", it.topic(), it.at()).name("base").toBytes()),
+              delta.baseSeq(),
+              DELTA_NAME,
+              delta.text());
       case Frame.NoValue none -> withoutData(members(none));
       case Frame.Unsubscribed(String topic) -> topic.isEmpty() ? ROUND_TRIP : unsubscribed(topic);
       case Frame.Status(Region home, Frame.State state, OptionalLong lagMillis) ->
@@ -88,18 +99,24 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
 
   public int length() {
     int numberBytes = number == NO_NUMBER ? 0 : ClientWire.digits(number);
-    int dataBytes = data.length == 0 ? 0 : DATA_NAME.length + data.length;
+    int dataBytes = data.length == 0 ? 0 : dataName.length + data.length;
     return opening.length + numberBytes + dataBytes + 1;
   }
 
   public void writeTo(ClientWire wire) {
+    writeUpToData(wire);
+    if (data.length > 0) wire.put(data);
+    wire.put('}');
+  }
+
+  public int lengthUpToData() {
+    return length() - data.length - 1;
+  }
+
+  public void writeUpToData(ClientWire wire) {
     wire.put(opening);
     if (number != NO_NUMBER) wire.putDecimal(number);
-    if (data.length > 0) {
-      wire.put(DATA_NAME);
-      wire.put(data);
-    }
-    wire.put('}');
+    if (data.length > 0) wire.put(dataName);
   }
 
   private static SealFrame sealed(Seal seal, @Nullable SealFrame last) {
