@@ -33,6 +33,7 @@ export class Cluster {
     const folder = mkdtempSync(join(tmpdir(), 'lantern-clients-'));
     // With eight, every replica of a small region leads, so any that a test harms is a leader.
     const words = ['dev', '--port', '0', '--lanes', '8', '--data', join(folder, 'dev'), ...flags];
+    if (!flags.includes('--replicas')) words.push('--replicas', '3');
     const dev = spawn(LAUNCHER, words, { stdio: ['ignore', 'pipe', 'inherit'] });
     for await (const line of createInterface(dev.stdout)) {
       const url = /^Ready: (\S+)/.exec(line)?.[1];

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import lantern.base.access.Grant;
 import lantern.base.access.Mint;
 import lantern.base.cluster.Region;
@@ -60,8 +61,15 @@ public final class DevCluster implements AutoCloseable {
 
   /** Starts every process that is down, and waits until all are ready. */
   public DevCluster start() {
+    return start(_ -> {});
+  }
+
+  DevCluster start(Consumer<ReplicaProcess> onReady) {
     processes.forEach(ReplicaProcess::start);
-    processes.forEach(this::awaitReady);
+    for (var process : processes) {
+      awaitReady(process);
+      onReady.accept(process);
+    }
     return this;
   }
 

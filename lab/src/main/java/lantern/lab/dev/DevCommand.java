@@ -37,13 +37,21 @@ import picocli.CommandLine.Parameters;
     footer = Faults.HELP)
 public final class DevCommand implements Subcommand, Callable<Integer> {
   private static final String KEY_FILE = "jwt.key";
+  private static final int CORES_FOR_THREE = 6;
   private static final Path USUAL_FOLDER = Path.of(".lantern/dev");
 
   @Option(names = "--regions", paramLabel = "A,B", description = "The regions' names.")
   private String regions = Geography.FIVE_REGIONS;
 
-  @Option(names = "--replicas", paramLabel = "N", description = "Replicas in each region.")
-  private int replicas = 3;
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Replicas in each region. Default: those of the data, or 3, or 1 with under "
+              + CORES_FOR_THREE
+              + " cores.")
+  private Optional<Integer> replicas = Optional.empty();
 
   @Option(
       names = "--lanes",
@@ -114,7 +122,7 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
   }
 
   private void runCluster() throws IOException, InterruptedException {
-    var plan = plan();
+    var plan = plan(replicas.isPresent() ? replicas.get() : fittingReplicas());
     try (var folder = DevFolder.claim(plan.folder())) {
       if (fresh) folder.forgetEarlierRuns();
       folder.requireLayout(plan);
@@ -124,7 +132,9 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
           var control = new ControlServer(cluster, port)) {
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop));
         out.printf("Starting %d replicas in %s ...%n", cluster.replicas().size(), data);
-        cluster.start().awaitFeeds();
+        cluster.start(replica -> out.printf("  %s is ready%n", replica));
+        out.println("Waiting for the regions to hear each other ...");
+        cluster.awaitFeeds();
         folder.announce(control.url());
         out.println(Welcome.text(cluster, control.url(), orderPrefix()));
         reportCrashes(cluster);
@@ -132,7 +142,16 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
     }
   }
 
-  private DevLayout plan() {
+  private int fittingReplicas() throws IOException {
+    var stored = fresh ? Optional.<Integer>empty() : DevFolder.storedReplicas(data);
+    if (stored.isPresent()) return stored.get();
+    int cores = Runtime.getRuntime().availableProcessors();
+    if (cores >= CORES_FOR_THREE) return 3;
+    out.printf("With %d cores, each region gets one replica. For more, add --replicas 3.%n", cores);
+    return 1;
+  }
+
+  private DevLayout plan(int replicasEach) {
     try {
       Notation.duration(retention);
     } catch (IllegalArgumentException e) {
@@ -141,7 +160,7 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
     if (lanes.isPresent() && !LaneCounts.ALLOWED.contains(lanes.get()))
       throw new DevException("--lanes: expected 1, 2, 4 or 8");
     var plan =
-        DevLayout.of(data, List.of(regions.split(",", -1)), replicas)
+        DevLayout.of(data, List.of(regions.split(",", -1)), replicasEach)
             .withGateways(gateways)
             .withBasePort(port)
             .withJvm(forLoad ? Jvm.FULL : Jvm.LIGHT)

@@ -71,6 +71,14 @@ final class DevFolder implements AutoCloseable {
     Files.deleteIfExists(path.resolve(LAYOUT));
   }
 
+  /** How many each region had when the folder's data was written, if it has any. */
+  static Optional<Integer> storedReplicas(Path path) throws IOException {
+    var file = path.resolve(LAYOUT);
+    if (!Files.exists(file) || !Files.exists(path.resolve("data"))) return Optional.empty();
+    var layout = Files.readString(file).strip();
+    return Optional.of(Integer.parseInt(layout.substring(layout.lastIndexOf(' ') + 1)));
+  }
+
   /** Voters are recorded in the replicas' logs, so the data fits only the layout that wrote it. */
   void requireLayout(DevLayout plan) throws IOException {
     var wanted =

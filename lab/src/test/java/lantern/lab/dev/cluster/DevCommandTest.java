@@ -1,6 +1,7 @@
 package lantern.lab.dev.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -64,6 +65,23 @@ class DevCommandTest {
 
     assertTrue(publish(awaitClientUrl(dev(ONE_REPLICA + " --fresh"))).contains("\"seq\":1"));
     assertEquals(2, Config.load(config).lanes().usual());
+  }
+
+  /** {@link Jvm#LIGHT} shows it two cores. */
+  @Test
+  void aSmallMachineGetsOneReplicaUnlessItsDataHasMore() throws Exception {
+    var config = folder.resolve("lisbon.yaml");
+    var small = dev("--regions lisbon --port 0");
+    assertTrue(publish(awaitClientUrl(small)).contains("\"seq\":1"));
+    assertFalse(Files.readString(config).contains("lisbon-2"));
+    killAndAwaitChildren(small);
+
+    var larger = dev("--regions lisbon --port 0 --replicas 2 --fresh");
+    awaitClientUrl(larger);
+    killAndAwaitChildren(larger);
+
+    awaitClientUrl(dev("--regions lisbon --port 0"));
+    assertTrue(Files.readString(config).contains("lisbon-2"));
   }
 
   @Test
