@@ -118,7 +118,7 @@ class DevCommandTest {
     var lines = dev.inputReader().lines().takeWhile(line -> !line.startsWith("Ready: ")).toList();
     return lines.stream()
         .filter(line -> line.startsWith("  lisbon "))
-        .map(line -> URI.create(line.substring(line.indexOf("http"))))
+        .map(line -> URI.create(line.substring(line.indexOf("http")).split(" ", -1)[0]))
         .findFirst()
         .orElseThrow(() -> new AssertionError(String.join("\n", lines)));
   }
