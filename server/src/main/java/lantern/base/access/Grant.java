@@ -1,5 +1,6 @@
 package lantern.base.access;
 
+import lantern.base.topic.Feed;
 import java.util.List;
 import java.util.Optional;
 import lantern.base.identity.TokenId;
@@ -159,22 +160,24 @@ public record Grant(
   }
 
   public boolean maySubscribe(Topic topic) {
-    return covers(subscribe, topic.name());
+    return covers(subscribe, topic);
   }
 
   public boolean mayPublish(Topic topic) {
-    return covers(publish, topic.name());
+    return covers(publish, topic);
   }
 
   public boolean mayJoin(Topic topic) {
-    return covers(presence, topic.name());
+    return covers(presence, topic);
   }
 
   public boolean maySkipNumbers(Topic topic) {
-    return covers(reset, topic.name());
+    return covers(reset, topic);
   }
 
-  private static boolean covers(List<String> patterns, String topic) {
+  /** A part is judged by its feed's name, so only a pattern that covers all its topics will do. */
+  private static boolean covers(List<String> patterns, Topic asked) {
+    String topic = asked.isPart() ? Feed.ofPart(asked).name() : asked.name();
     for (String pattern : patterns) {
       boolean covered =
           isWildcard(pattern)

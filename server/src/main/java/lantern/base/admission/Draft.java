@@ -57,6 +57,16 @@ public record Draft(
     return question(topic, new byte[] {'0'});
   }
 
+  /** Turns a part of a {@link lantern.base.topic.Feed} on or off. A part takes no other draft. */
+  public static Draft switching(Topic part, boolean isOn) {
+    return new Draft(part, new byte[] {(byte) (isOn ? '1' : '0')}, null, OptionalLong.empty());
+  }
+
+  /** For a {@link #switching switch}. */
+  public boolean turnsOn() {
+    return data.length == 1 && data[0] == '1';
+  }
+
   /** The same, but allowed to skip numbers if it is a reset. */
   public Draft allowedToSkip() {
     return new Draft(topic, data, key, seq, isReset(), writer, keepSeconds);

@@ -26,7 +26,7 @@ public final class PublishCodec {
   public static Draft readDraft(WireReader in) {
     var draft =
         new Draft(
-            Topic.parse(in.text())
+            Topic.parseOrPart(in.text())
                 .orElseThrow(() -> new WireReader.Malformed("a topic is invalid")),
             in.bytes(),
             in.flag() ? in.bytes() : null,

@@ -20,19 +20,22 @@ import lantern.base.topic.TopicEvent;
  * body       = version:1 [time] dictionary series*
  * time       = 0 (none) | millis crc32c:4
  * dictionary = 0 (none) | 1 blob (carried here) | 1 + the position of the entry that carried it
- * series     = topicDigest:16 firstSeq count [keep] blob{count}
+ * series     = topicDigest:16 firstSeq count [keep] [label] blob{count}
  * keep       = 0 (none) | seconds + 2^22 * the project's tag
  * blob       = (4 * length + 2 * isCompressed + hasKey) [keyDigest:12] bytes:length
  * </pre>
  *
  * A reset is a series of one blob with no bytes. Version 1 had none, and is otherwise the same.
  *
- * <p>Versions 3 and 4 have {@code time}, which is the leader's wall clock. Only version 3 has
- * {@code keep}. Keeping applies to the series' last event, which is then uncompressed, so that it
+ * <p>From version 3 there is {@code time}, which is the leader's wall clock. Only version 5 has a
+ * {@link Label}, on series of one event. Versions 3 and 5 have {@code keep}. Keeping applies to the series' last event, which is then uncompressed, so that it
  * can be read even where the dictionary is gone.
  */
 public final class Batch {
-  static final byte VERSION = 4;
+  /** The newest, for a batch with a label. It needs feature level 4. */
+  static final byte VERSION = 5;
+
+  static final byte TIMED_VERSION = 4;
 
   /** For a batch with a kept value. It costs each series a byte. */
   static final byte KEEPING_VERSION = 3;
@@ -99,8 +102,10 @@ public final class Batch {
       var topic = new TopicDigest(in.getLong(), in.getLong());
       long firstSeq = number(in);
       long count = number(in);
-      long keep = version == KEEPING_VERSION ? number(in) : 0;
+      long keep = hasKeepField(version) ? number(in) : 0;
       require(firstSeq > 0 && firstSeq < MAX_SEQ && count > 0 && count <= in.remaining());
+      int start = in.position();
+      var places = version == VERSION ? Label.takePlaces(in) : List.<Label.Place>of();
       for (long seq = firstSeq, end = firstSeq + count; seq < end; seq += groups.getLast().count) {
         groups.add(takeGroup(in, topic, seq, end - seq));
       }
@@ -108,7 +113,16 @@ public final class Batch {
       if (keep > 0) kept.add(lastEventOf(last, keep));
       if (isReset(last))
         groups.add(new Group(topic.resets(), firstSeq, 1, last.offset, last.length));
+      for (int i = 0; i < places.size(); i++) {
+        var place = places.get(i);
+        require(count == 1 && place.seq() > 0 && place.seq() < MAX_SEQ);
+        groups.add(new Group(place.part(), place.seq(), 1, start, in.position() - start));
+      }
     }
+  }
+
+  static boolean hasKeepField(int version) {
+    return version == KEEPING_VERSION || version == VERSION;
   }
 
   /**
@@ -135,7 +149,10 @@ public final class Batch {
     return entry.position();
   }
 
-  /** A reset is there twice: under its topic, and under {@link TopicDigest#resets}. */
+  /**
+   * A reset is there twice: under its topic, and under {@link TopicDigest#resets}. A labelled event
+   * is there again for each part that shows it.
+   */
   public List<Group> groups() {
     return groups;
   }
@@ -146,6 +163,11 @@ public final class Batch {
 
   public boolean isReset(Group group) {
     return group.count == 1 && (entry.bytes()[group.offset] & ~HAS_KEY) == 0;
+  }
+
+  /** Whether it is a feed's view of an event that another group holds. */
+  public boolean isOfPart(Group group) {
+    return Label.isAt(entry.bytes(), group.offset);
   }
 
   /** The position of the entry that carries this batch's dictionary, or 0 if it needs none. */
@@ -161,6 +183,7 @@ public final class Batch {
     var keys = new ArrayList<Key>(groups.size());
     var in = at(0);
     for (var group : groups) {
+      if (isOfPart(group)) continue;
       in.position(group.offset);
       for (long seq = group.firstSeq; seq <= group.lastSeq(); seq++) {
         long header = skipBlob(in);
@@ -233,7 +256,7 @@ public final class Batch {
 
   private static long skipBlob(ByteBuffer in) {
     long header = number(in);
-    require(header >>> FLAG_BITS <= MAX_DATA_BYTES);
+    require(header >>> FLAG_BITS <= MAX_DATA_BYTES && header != IS_COMPRESSED);
     int keyBytes = (header & HAS_KEY) == 0 ? 0 : KeyDigest.BYTES;
     in.position(in.position() + keyBytes + lengthIn(header));
     return header;

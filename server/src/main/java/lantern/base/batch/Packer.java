@@ -103,14 +103,18 @@ public final class Packer implements AutoCloseable {
     byte[] trained = next.orElse(isSpent ? BLANK : NONE);
     int maxBytes = 2 * MAX_FRAMING_BYTES + trained.length;
     boolean keepsAny = false;
+    boolean labelsAny = false;
     for (var event : events) {
       trainer.see(event.data(), clockMillis);
       borrower.see(event.data());
       maxBytes += MAX_FRAMING_BYTES + event.data().length;
       keepsAny |= event.keepSeconds() > 0;
+      labelsAny |= event.isLabelled();
+      if (event.isLabelled()) maxBytes += Label.maxBytes(event.topic());
     }
-    byte unkeeping = timeMillis == TopicEvent.NO_TIME ? Batch.PLAIN_VERSION : Batch.VERSION;
-    byte version = keepsAny ? Batch.KEEPING_VERSION : unkeeping;
+    byte unkeeping = timeMillis == TopicEvent.NO_TIME ? Batch.PLAIN_VERSION : Batch.TIMED_VERSION;
+    byte unlabelled = keepsAny ? Batch.KEEPING_VERSION : unkeeping;
+    byte version = labelsAny ? Batch.VERSION : unlabelled;
     var out = ByteBuffer.allocate(maxBytes).put(version);
     if (version > Batch.PLAIN_VERSION) BatchTime.put(out, timeMillis);
     if (alive != null && !isSpent) {
@@ -127,7 +131,7 @@ public final class Packer implements AutoCloseable {
     }
     for (int start = 0, end = 1; start < events.size(); end++) {
       if (end < events.size() && continues(events.get(end - 1), events.get(end))) continue;
-      putSeries(out, events.subList(start, end), keepsAny);
+      putSeries(out, events.subList(start, end), Batch.hasKeepField(version), timeMillis);
       start = end;
     }
     if (keepsAny) putKeptMark(out, applied.position() + 1);
@@ -151,7 +155,11 @@ public final class Packer implements AutoCloseable {
   }
 
   private static boolean continues(Numbered event, Numbered next) {
-    return event.topic().equals(next.topic()) && !event.isReset() && !next.isReset();
+    return event.topic().equals(next.topic()) && !standsAlone(event) && !standsAlone(next);
+  }
+
+  private static boolean standsAlone(Numbered event) {
+    return event.isReset() || event.isLabelled();
   }
 
   /** A series of one reset, which is not itself kept. */
@@ -163,13 +171,14 @@ public final class Packer implements AutoCloseable {
     out.put(Batch.plainBlob(NONE));
   }
 
-  private void putSeries(ByteBuffer out, List<Numbered> events, boolean hasKeepField) {
+  private void putSeries(ByteBuffer out, List<Numbered> events, boolean hasKeepField, long timeMillis) {
     Topic topic = events.getFirst().topic();
     long seq = events.getFirst().seq();
     out.putLong(topic.digestHigh()).putLong(topic.digestLow());
     Batch.putNumber(out, seq);
     Batch.putNumber(out, events.size());
     if (hasKeepField) Batch.putNumber(out, keepOf(events.getLast()));
+    if (events.getFirst().isLabelled()) Label.put(out, events.getFirst(), timeMillis);
     for (var event : events) {
       check(event.seq() == seq++, "a batch numbers a topic's events consecutively");
       putBlob(out, event.data(), event.key(), event.keepSeconds() == 0);

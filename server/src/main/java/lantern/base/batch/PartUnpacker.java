@@ -36,18 +36,20 @@ public final class PartUnpacker {
     if (lastSeq < fromSeq) return;
     var blobs = ByteBuffer.wrap(part.blobs());
     for (long seq = firstSeq; seq <= lastSeq; seq++) {
-      byte[] data = next(blobs, part, seq >= fromSeq);
+      byte[] data = next(blobs, part, topic, seq >= fromSeq);
       if (data != null && !wantsMore.test(new TopicEvent(topic, seq, data))) return;
     }
   }
 
   /** A part has no checksum, and comes from another process. */
-  private byte @Nullable [] next(ByteBuffer blobs, Part part, boolean isWanted) {
+  private byte @Nullable [] next(ByteBuffer blobs, Part part, Topic topic, boolean isWanted) {
     try {
+      var label = Label.take(blobs);
       var blob = Batch.blob(blobs);
       if (!isWanted) return null;
-      return unpacker.expand(
+      byte[] data = unpacker.expand(
           blob, part.dictionary() instanceof byte[] it ? dictionaryOf(it) : null);
+      return label == null ? data : label.wrap(topic, data);
     } catch (RuntimeException damage) {
       throw new WireReader.Malformed("events cannot be unpacked: " + damage);
     }

@@ -36,9 +36,12 @@ public final class Unpacker implements AutoCloseable {
       Predicate<TopicEvent> wantsMore) {
     var context = dictionary == null ? plain : dictionary.context();
     for (long seq = group.firstSeq(); seq <= group.lastSeq(); seq++) {
+      var label = Label.take(bytes);
       var blob = Batch.blob(bytes);
-      if (seq >= fromSeq && !wantsMore.test(new TopicEvent(topic, seq, expand(blob, context))))
-        return;
+      if (seq < fromSeq) continue;
+      byte[] data = expand(blob, context);
+      if (label != null) data = label.wrap(topic, data);
+      if (!wantsMore.test(new TopicEvent(topic, seq, data))) return;
     }
   }
 

@@ -34,6 +34,11 @@ public final class UndatedTokens {
     return rule;
   }
 
+  /** A gateway is told no level, but learns this much of it with the rule. */
+  public boolean isLevelInForce() {
+    return rule == Rule.REFUSED;
+  }
+
   /** Only one thread may call this. */
   public void learn(Rule told) {
     if (told.compareTo(rule) > 0) rule = told;

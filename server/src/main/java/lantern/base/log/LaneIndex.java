@@ -129,10 +129,28 @@ public interface LaneIndex {
   /** What that topic's kept value counts as, or 0. For work being prepared. */
   int keptBytes(Topic topic);
 
-  /** An event that has been given its number. With no data it is a reset, which may skip some. */
-  record Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data, int keepSeconds) {
+  /**
+   * An event that has been given its number. With no data it is a reset, which may skip some.
+   *
+   * @param places its numbers in the feeds that show it
+   */
+  record Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data, int keepSeconds, List<Place> places) {
+    public record Place(Topic part, long seq) {}
+
+    public Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data, int keepSeconds) {
+      this(topic, seq, key, data, keepSeconds, List.of());
+    }
+
     public Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data) {
       this(topic, seq, key, data, 0);
+    }
+
+    public Numbered in(List<Place> parts) {
+      return new Numbered(topic, seq, key, data, keepSeconds, parts);
+    }
+
+    public boolean isLabelled() {
+      return !places.isEmpty();
     }
 
     public boolean isReset() {

@@ -22,6 +22,11 @@ public final class Topic {
   /** A topic with this segment belongs to the server, and no client may name it. */
   public static final String HIDDEN = "_lantern";
 
+  private static final int NO_PART = -1;
+
+  /** Of {@link #digestLow}. They choose a topic's lane, and its part in any feed. */
+  private static final long PART_BITS = (Feed.PARTS - 1L) << Integer.SIZE;
+
   /** Lets topics share their home's object. Threads may race for a slot, and do no harm. */
   private static final @Nullable Region[] HOMES = new Region[64];
 
@@ -36,12 +41,17 @@ public final class Topic {
   /** Made when first asked for. Threads may race for it, and do no harm. */
   private @Nullable String project;
 
-  private Topic(String name, byte[] utf8) {
+  /**
+   * @param partNumber which part of a {@link Feed} it is, or {@link #NO_PART}
+   */
+  private Topic(String name, byte[] utf8, int partNumber) {
     this.name = name;
     this.home = shared(name.substring(0, name.indexOf('/')));
     var digest = Sha256.of(utf8);
     this.digestHigh = digest.getLong();
-    this.digestLow = digest.getLong();
+    long low = digest.getLong();
+    this.digestLow =
+        partNumber == NO_PART ? low : (low & ~PART_BITS) | ((long) partNumber << Integer.SIZE);
   }
 
   private Topic(Topic owned) {
@@ -71,7 +81,21 @@ public final class Topic {
     }
     byte[] utf8 = name.getBytes(UTF_8);
     if (previous == '/' || utf8.length > MAX_BYTES) return Optional.empty();
-    return Optional.of(new Topic(name, utf8));
+    return Optional.of(new Topic(name, utf8, NO_PART));
+  }
+
+  /** The same, but a part of a {@link Feed} is allowed too. */
+  public static Optional<Topic> parseOrPart(String name) {
+    return parse(name).or(() -> Feed.parsePart(name));
+  }
+
+  static Topic ofPart(String name, int number) {
+    return new Topic(name, name.getBytes(UTF_8), number);
+  }
+
+  /** Whether it is a part of a {@link Feed}. No other name has a star. */
+  public boolean isPart() {
+    return name.charAt(name.length() - 3) == '*';
   }
 
   /** One of the server's own, under a home or a project. Empty if the name would be too long. */

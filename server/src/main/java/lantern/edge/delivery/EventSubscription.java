@@ -1,5 +1,6 @@
 package lantern.edge.delivery;
 
+import lantern.base.topic.Feed;
 import static lantern.base.cluster.Invariants.check;
 
 import java.util.List;
@@ -44,6 +45,7 @@ final class EventSubscription extends Subscription {
     } else if (seq >= head.seq() || isInTail(head)) {
       accept(head);
     }
+    if (hasEnded()) return;
     stir();
     if (isAnswered() && epoch.equals(feed.epoch()) && seq < feed.head()) startBehind(head);
   }
@@ -113,6 +115,7 @@ final class EventSubscription extends Subscription {
       case Page.Events(List<TopicEvent> events, Cursor head) -> {
         if (!isAnswered()) {
           accept(head);
+          if (hasEnded()) return false;
           startBehind(head);
         }
         if (events.isEmpty()) return postpone(ErrorCode.OVERLOADED, nowNanos);
@@ -140,7 +143,7 @@ final class EventSubscription extends Subscription {
       }
     }
     releasePage();
-    return true;
+    return !hasEnded();
   }
 
   private void searchLater(Cursor head) {
@@ -160,16 +163,21 @@ final class EventSubscription extends Subscription {
     if (inAnyEpoch instanceof Start.Last last) seq = Math.max(seq, last.on(feed.topic, head).seq());
     inAnyEpoch = null;
     search = null;
-    answer(new Frame.Subscribed(feed.topic, new Cursor(epoch, seq), head.seq(), quietSince(head)));
+    answerUnlessOff(new Frame.Subscribed(feed.topic, new Cursor(epoch, seq), head.seq(), quietSince(head)));
   }
 
   private void reset(Cursor head, Frame.Reason reason) {
-    session.noteLeaving(this);
+    if (!Feed.isOff(feed.topic, head.seq())) session.noteLeaving(this);
     inAnyEpoch = null;
     search = null;
     epoch = head.epoch();
     seq = milestoneSeq = head.seq();
-    answer(new Frame.Reset(feed.topic, head, reason, quietSince(head)));
+    answerUnlessOff(new Frame.Reset(feed.topic, head, reason, quietSince(head)));
+  }
+
+  private void answerUnlessOff(Frame frame) {
+    if (Feed.isOff(feed.topic, seq)) session.giveUp(this, ErrorCode.NO_FEED);
+    else answer(frame);
   }
 
   private Epoch quietSince(Cursor head) {

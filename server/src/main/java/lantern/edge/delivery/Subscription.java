@@ -104,6 +104,10 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
     return answered;
   }
 
+  boolean hasEnded() {
+    return state == ENDED;
+  }
+
   /** The feed may have moved. */
   void stir() {
     if (state != IDLE || isCaughtUp()) return;

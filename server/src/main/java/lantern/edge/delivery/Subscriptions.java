@@ -80,7 +80,7 @@ final class Subscriptions {
   void giveUp(Subscription subscription, ErrorCode refusal) {
     remove(subscription);
     String message = "the replica cannot read this topic just now; retry with the same cursor";
-    refuse(subscription.feed.topic, refusal, message);
+    refuse(subscription.feed.topic, refusal, refusal == ErrorCode.NO_FEED ? Start.NO_FEED : message);
   }
 
   boolean canAnswerRequest() {
@@ -149,6 +149,8 @@ final class Subscriptions {
       refuse(topic, ErrorCode.BAD_CURSOR, Start.RULE);
     } else if (request.start() instanceof Start.Mistaken(String advice)) {
       refuse(topic, ErrorCode.BAD_REQUEST, advice);
+    } else if (topic.isPart() && request.start() instanceof Start.Newest) {
+      refuse(topic, ErrorCode.BAD_TOPIC, Start.NO_WATCH);
     } else if (byTopic.size() >= Session.MAX_TOPICS) {
       refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
     } else if (session.outlet().isAtTokensLimit(topic)) {

@@ -252,7 +252,7 @@ final class EventStream extends Subscriber {
    */
   private boolean outlives(Frame.Failure failure) {
     if (failure.code() != ErrorCode.NOT_READY || failure.topic() == null) return false;
-    int i = topics.indexOf(Topic.parse(failure.topic()).orElseThrow());
+    int i = topics.indexOf(Topic.parseOrPart(failure.topic()).orElseThrow());
     boolean hasLeftItsStart = epochs[i] != null;
     if (hasLeftItsStart) return false;
     boolean isNews = unserved.put(failure.topic(), failure) == null;

@@ -1,5 +1,6 @@
 package lantern.edge.port;
 
+import lantern.base.topic.Feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -102,9 +103,10 @@ record Histories(
       throws Refusal {
     List<Topic> named = query.topics("topic", names);
     if (named.isEmpty()) throw Refusal.badRequest("the URL needs ?topic=");
-    if (named.size() > 1) throw Refusal.badRequest("this reads one topic at a time");
+    if (named.size() > 1) throw Refusal.badRequest("this reads one topic, or one part of a feed, at a time");
     Topic topic = named.getFirst();
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
+    if (isValue && topic.isPart()) throw new Refusal(ErrorCode.BAD_TOPIC, Start.NO_WATCH);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
     if (isValue) refuseIfAbandoned(topic.home());
@@ -142,6 +144,8 @@ record Histories(
     Standing standing = freshness.of(topic.home());
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
     Cursor after = asked.start.on(topic, head);
+    // A cursor may be from a switch that has yet to reach this replica.
+    if (Feed.isOff(topic, head.seq()) && !(Feed.isOnAt(after.seq()) && Certainty.isAhead(after, head))) throw noFeed();
     boolean isValue = asked.start instanceof Start.Newest;
     if (isValue && head.seq() == 0) {
       exchange.answer(value(new Frame.NoValue(topic, head, Frame.Absence.UNUSED), standing));
@@ -243,6 +247,10 @@ record Histories(
   /** Answers 410, with the oldest cursor that still works. */
   private void answerGone(Call call, Cursor head, ErrorCode code, String advice) {
     var read = call.read;
+    if (Feed.isOff(read.topic(), head.seq())) {
+      call.exchange.answer(HttpReply.of(noFeed()));
+      return;
+    }
     var first =
         new Topics.Read(read.topic(), new Cursor(head.epoch(), 0), 1, 1, false, read.asker());
     search(
@@ -381,6 +389,10 @@ record Histories(
     if (standing.asOfNanos().isEmpty()) return OptionalLong.empty();
     long lagNanos = Math.max(0, System.nanoTime() - standing.asOfNanos().getAsLong());
     return OptionalLong.of(Math.ceilDiv(lagNanos, 1_000_000));
+  }
+
+  private static Refusal noFeed() {
+    return new Refusal(ErrorCode.NO_FEED, Start.NO_FEED);
   }
 
   private static Refusal unreadable() {

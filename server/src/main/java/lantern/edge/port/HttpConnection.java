@@ -81,7 +81,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private sealed interface Reading {
     record Head() implements Reading {}
 
-    record Publish(Exchange exchange, Upload upload, ArrivalWindow window, boolean isRevocation)
+    record Publish(Exchange exchange, Upload upload, ArrivalWindow window, String path)
         implements Reading {}
 
     /** The end of a request to subscribe, after which the connection changes hands. */
@@ -321,9 +321,9 @@ final class HttpConnection extends Client implements Publishes.Asker {
       return;
     }
     switch (path) {
-      case "/v1/publish", "/v1/revoke" -> {
+      case "/v1/publish", "/v1/revoke", "/v1/feeds" -> {
         requireMethod(request, HttpMethod.POST);
-        beginPublish(request, exchange, path.equals("/v1/revoke"));
+        beginPublish(request, exchange, path);
       }
       case "/v1/history", "/v1/value" -> {
         requireGetOrHead(request);
@@ -365,10 +365,10 @@ final class HttpConnection extends Client implements Publishes.Asker {
     }
   }
 
-  private void beginPublish(HttpRequest request, Exchange exchange, boolean isRevocation)
+  private void beginPublish(HttpRequest request, Exchange exchange, String path)
       throws Refusal {
     Verdict.Accepted token = authenticate(request);
-    if (isRevocation) RevokeBody.checkSender(shard.parts.access(), token.grant());
+    if (path.equals("/v1/revoke")) RevokeBody.checkSender(shard.parts.access(), token.grant());
     // Past its share, a publisher is still answered, but does not keep the socket.
     boolean hadShare = hasShare();
     exchange.last |= !takeShare(token);
@@ -384,7 +384,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     Upload.checkLength(declaredBytes);
     var upload = new Upload(shard.admission, token.grant(), (int) declaredBytes);
     exchange.whenOver(upload::release);
-    reading = new Reading.Publish(exchange, upload, window, isRevocation);
+    reading = new Reading.Publish(exchange, upload, window, path);
     if (replies.size() == 1 && expectsContinue(request)) {
       wire.put(CONTINUE);
       wire.flush();
@@ -398,13 +398,15 @@ final class HttpConnection extends Client implements Publishes.Asker {
       publish.upload.append(
           part.content(),
           whole,
-          upload -> !publish.isRevocation && shard.publishes.turnsAway(upload, this));
+          upload -> publish.path.equals("/v1/publish") && shard.publishes.turnsAway(upload, this));
       isStale &= !whole;
       if (whole && !hasShare()) lastPublish = publish.exchange;
-      if (whole && publish.isRevocation)
-        shard.publishes.revoke(publish.upload, publish.exchange, this);
-      else if (whole)
-        shard.publishes.publish(publish.upload, publish.window, publish.exchange, this);
+      if (!whole) return;
+      switch (publish.path) {
+        case "/v1/revoke" -> shard.publishes.revoke(publish.upload, publish.exchange, this);
+        case "/v1/feeds" -> shard.publishes.switchFeed(publish.upload, publish.exchange, this);
+        default -> shard.publishes.publish(publish.upload, publish.window, publish.exchange, this);
+      }
     } catch (Refusal refusal) {
       shard.publishes.replies.countRefused(refusal);
       refuse(publish.exchange, refusal, !whole);

@@ -390,7 +390,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
             PresenceJson.leave(leave, shard.names, grant, rostersOn(session).attendee);
         case ClientFrame.Unsubscribe(String name) when name.isEmpty() -> session.answerRoundTrip();
         case ClientFrame.Unsubscribe(String name) ->
-            Topic.parse(name)
+            Topic.parseOrPart(name)
                 .filter(topic -> !topic.isHidden())
                 .ifPresentOrElse(
                     session::unsubscribe, () -> session.say(new Frame.Unsubscribed(name)));
@@ -404,7 +404,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   private void subscribe(String name, Start start, Session session) {
     try {
-      session.subscribe(shard.names.resolve(name), start);
+      session.subscribe(shard.names.resolveOrPart(name), start);
     } catch (Refusal refusal) {
       session.say(refusal.asFrame(name));
     }

@@ -32,7 +32,7 @@ record AdminQuery(Map<String, List<String>> parameters) {
 
   Optional<Topic> topic() throws Refusal {
     var name = text("topic");
-    var topic = name.flatMap(Topic::parse);
+    var topic = name.flatMap(Topic::parseOrPart);
     if (name.isPresent() && topic.isEmpty()) throw new Refusal(ErrorCode.BAD_TOPIC, Topic.RULE);
     return topic;
   }

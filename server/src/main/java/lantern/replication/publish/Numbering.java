@@ -1,5 +1,7 @@
 package lantern.replication.publish;
 
+import lantern.base.log.Entry;
+import lantern.base.batch.Label;
 import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
@@ -22,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Numbers the events of one entry, on a worker. */
 final class Numbering {
+  /** What an entry has room for, beside a dictionary. Only labels can make a batch that large. */
+  private static final int MAX_BODY_BYTES = Entry.MAX_BYTES - (256 << 10);
+
+  /** The most that an event takes in a body, with its owner's record, beside data and label. */
+  private static final int FRAMING_BYTES = 96;
+
   /** What a lane's leader may refuse a topic by. */
   record Limits(TopicThrottle throttle, Rations keys, Rations topics, KeptRoom keptBytes) {}
 
@@ -55,6 +63,9 @@ final class Numbering {
     /** Null until it has been read. */
     @Nullable Ownership ownership;
 
+    /** The parts that show it. Null until they have been read. */
+    @Nullable List<Labeller.Part> parts;
+
     /** What its last event in the batch counts as among kept values. */
     int keptBytes;
 
@@ -76,6 +87,8 @@ final class Numbering {
   private final Registrar registrar;
   private final Map<Topic, Series> byTopic;
   private final Map<KeyDigest, Long> keysInBatch;
+  private final Labeller labeller;
+  private int bodyBytes;
 
   private Numbering(
       LaneIndex index, Epoch epoch, Limits limits, Registrar registrar, int topics, int keys) {
@@ -85,6 +98,7 @@ final class Numbering {
     this.registrar = registrar;
     this.byTopic = LinkedHashMap.newLinkedHashMap(topics);
     this.keysInBatch = HashMap.newHashMap(keys);
+    this.labeller = new Labeller(index);
   }
 
   static Batch batchOf(
@@ -117,10 +131,12 @@ final class Numbering {
     var events = new ArrayList<Numbered>(slots.size());
     numbering.byTopic.forEach(
         (topic, series) -> {
-          series.events.forEach(events::add);
+          for (var event : series.events)
+            events.add(Labeller.labelled(event, requireNonNull(series.parts)));
           if (series.ownership != null) series.ownership.change(topic).ifPresent(events::add);
           if (registrar.keeps(topic)) events.addAll(registrar.recordsOf(series.events));
         });
+    events.addAll(numbering.labeller.switches());
     return new Batch(
         events.size(), events.isEmpty() ? new byte[0] : index.encode(events), outcomes);
   }
@@ -131,6 +147,10 @@ final class Numbering {
       if (registrar.keeps(slot.draft.topic())
           && registrar.answer(slot.draft).orElse(null) instanceof Outcome answer) {
         slot.outcome = answer;
+        continue;
+      }
+      if (slot.draft.topic().isPart()) {
+        slot.outcome = labeller.answer(slot.draft, epoch, limits.topics);
         continue;
       }
       var series = byTopic.computeIfAbsent(slot.draft.topic(), _ -> new Series());
@@ -159,6 +179,9 @@ final class Numbering {
     var before = series.ownership;
     if (before == null) before = Ownership.ofStored(index.lastSeq(topic.ownerRecord()));
     var ownership = before;
+    if (series.parts == null) series.parts = labeller.showing(topic);
+    int framingBytes = FRAMING_BYTES + (series.parts.isEmpty() ? 0 : Label.maxBytes(topic));
+    int moreBodyBytes = 0;
     long seq = head;
     int newBytes = 0;
     int newKeys = 0;
@@ -179,11 +202,13 @@ final class Numbering {
         keptBytes = draft.keptBytes();
         ownership = ownership.after(draft);
         newBytes += draft.sizeBytes();
+        moreBodyBytes += framingBytes + draft.data().length;
         if (slot.key != null && keysInBatch.put(slot.key, seq) == null) newKeys++;
       }
       slot.outcome =
           new Outcome.Stored(new Cursor(epoch, original.orElse(seq)), original.isPresent());
     }
+    if (failure == null && bodyBytes + moreBodyBytes > MAX_BODY_BYTES) failure = Refused.OVERLOADED;
     if (failure == null && newKeys > 0 && !limits.keys.admits(topic))
       failure = Refused.TOO_MANY_KEYS;
     // A value that replaces one as large takes no more room, so it is stored however full that is.
@@ -198,6 +223,7 @@ final class Numbering {
     if (isClaim && !ownership.equals(before)) limits.topics.charge(topic, Ownership.HEADS);
     series.ownership = ownership;
     if (failure == null) {
+      bodyBytes += moreBodyBytes;
       limits.throttle.charge(topic, newBytes);
       limits.keys.charge(topic, newKeys);
       limits.keptBytes.charge(topic, moreKeptBytes);

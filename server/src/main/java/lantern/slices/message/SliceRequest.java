@@ -112,7 +112,7 @@ public sealed interface SliceRequest extends SliceMessage {
 
     public Optional<Topics.Read> parse() {
       var asker = new Topics.Asker(user, connection);
-      return Topic.parse(topic)
+      return Topic.parseOrPart(topic)
           .map(
               it ->
                   new Topics.Read(

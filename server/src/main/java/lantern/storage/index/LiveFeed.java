@@ -57,7 +57,7 @@ final class LiveFeed implements AutoCloseable {
     boolean hasDictionary = batch.dictionaryPosition() == (needed == null ? 0 : needed.position());
     if (batch.isReset(group) || !hasDictionary || !watched.watchers.haveRoom()) {
       jump(entry, watched);
-    } else if (packed.isEmpty()) {
+    } else if (packed.isEmpty() || batch.isOfPart(group)) {
       unpacker.unpack(
           batch.bytesOf(group),
           group,

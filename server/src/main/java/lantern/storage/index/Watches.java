@@ -58,6 +58,7 @@ final class Watches {
       if (group.offset() == lastOffset) continue; // A reset, for the second time.
       var watching = of(group.topic());
       if (watching != null) found.add(new LiveFeed.Watched(watching, group, events));
+      if (batch.isOfPart(group)) continue;
       events += group.count();
       lastOffset = group.offset();
     }

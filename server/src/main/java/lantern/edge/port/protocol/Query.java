@@ -1,5 +1,6 @@
 package lantern.edge.port.protocol;
 
+import lantern.base.topic.Feed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -51,12 +52,14 @@ public record Query(Map<String, List<String>> parameters) {
     return seconds;
   }
 
-  /** At least one. */
+  /** A feed stands for its parts. */
   public List<Topic> topics(String parameter, TopicNames names) throws Refusal {
     var topics = new ArrayList<Topic>();
     for (String bytes : parameters.getOrDefault(parameter, List.of())) {
       try {
-        topics.add(names.resolve(UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString()));
+        String name = UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+        if (Feed.parse(name).isPresent()) topics.addAll(names.resolveFeed(name));
+        else topics.add(names.resolveOrPart(name));
       } catch (CharacterCodingException notUtf8) {
         throw new Refusal(ErrorCode.BAD_TOPIC, Topic.RULE);
       }

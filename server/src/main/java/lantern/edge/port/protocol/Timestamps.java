@@ -1,5 +1,6 @@
 package lantern.edge.port.protocol;
 
+import lantern.base.topic.TopicEvent;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
@@ -10,17 +11,13 @@ import java.util.regex.Pattern;
 
 /** Wall-clock times, as the API shows and takes them. */
 public final class Timestamps {
-  /** With all three decimals always, so that times sort as text. */
-  private static final DateTimeFormatter RFC_3339 =
-      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
-
   /** Fewer digits would be seconds. */
   private static final Pattern MILLIS = Pattern.compile("0|[0-9]{12,14}");
 
   private Timestamps() {}
 
   public static String format(long millis) {
-    return RFC_3339.format(Instant.ofEpochMilli(millis));
+    return TopicEvent.formatTime(millis);
   }
 
   public static long parseSince(String text) throws Refusal {

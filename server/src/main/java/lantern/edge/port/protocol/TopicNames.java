@@ -1,5 +1,7 @@
 package lantern.edge.port.protocol;
 
+import java.util.function.BooleanSupplier;
+import lantern.base.topic.Feed;
 import java.util.List;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
@@ -7,10 +9,41 @@ import lantern.base.cluster.Topology;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 
-/** Turns a client's text into a topic of one of the homes that this region keeps. */
-public record TopicNames(Topology topology, Region region) {
+/**
+ * Turns a client's text into a topic of one of the homes that this region keeps.
+ *
+ * @param hasFeeds whether every process of the cluster is known to understand a feed's parts
+ */
+public record TopicNames(Topology topology, Region region, BooleanSupplier hasFeeds) {
+  private static final String BEFORE_FEEDS =
+      "feeds need feature level 4, which this process does not know to be in force; see `lantern status`";
+
   public Topic resolve(String name) throws Refusal {
-    Topic topic = Topic.parse(name).orElseThrow(() -> new Refusal(ErrorCode.BAD_TOPIC, Topic.RULE));
+    return served(Topic.parse(name).orElseThrow(() -> new Refusal(ErrorCode.BAD_TOPIC, Topic.RULE)));
+  }
+
+  /** For a reader, who may also name a part of a feed. */
+  public Topic resolveOrPart(String name) throws Refusal {
+    if (Feed.parsePart(name).orElse(null) instanceof Topic part) return servedPart(part);
+    if (Feed.parse(name).isEmpty()) return resolve(name);
+    throw new Refusal(
+        ErrorCode.BAD_TOPIC, "that is a feed; name each of its parts here, from %1$s/0 to %1$s/7".formatted(name));
+  }
+
+  /** The feed's parts. */
+  public List<Topic> resolveFeed(String name) throws Refusal {
+    var parts = Feed.parse(name).orElseThrow(() -> new Refusal(ErrorCode.BAD_TOPIC, Feed.RULE)).parts();
+    servedPart(parts.getFirst());
+    return parts;
+  }
+
+  private Topic servedPart(Topic part) throws Refusal {
+    served(part);
+    if (!hasFeeds.getAsBoolean()) throw new Refusal(ErrorCode.NOT_READY, BEFORE_FEEDS);
+    return part;
+  }
+
+  private Topic served(Topic topic) throws Refusal {
     if (topic.isHidden()) {
       throw new Refusal(ErrorCode.BAD_TOPIC, "the segment _lantern is the server's; use another");
     }

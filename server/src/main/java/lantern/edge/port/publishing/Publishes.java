@@ -80,8 +80,7 @@ public final class Publishes {
    * @param isForPublishers the loop serves no subscribers
    */
   public Publishes(
-      Topology topology,
-      Region region,
+      TopicNames names,
       PublishService publisher,
       InstantSource wallClock,
       RevokedTokens revoked,
@@ -89,8 +88,8 @@ public final class Publishes {
       Counters results,
       ScheduledExecutorService loop,
       boolean isForPublishers) {
-    this.names = new TopicNames(topology, region);
-    this.homes = topology.regionsView();
+    this.names = names;
+    this.homes = names.topology().regionsView();
     this.admission = admission;
     this.loop = loop;
     this.wallClock = wallClock;
@@ -98,7 +97,7 @@ public final class Publishes {
     this.replies =
         new PublishReplies(results, admission.publishRequests, admission.meters.refusals);
     this.beat = new PublishBeat(publisher, loop, isForPublishers, this::turn);
-    this.door = new AdmissionController(beat, admission.publishBytes, region, admission::doorNanos);
+    this.door = new AdmissionController(beat, admission.publishBytes, names.region(), admission::doorNanos);
   }
 
   /** Whether the request will be refused, whatever the rest of its text is. */
@@ -141,6 +140,17 @@ public final class Publishes {
         new Call(upload, exchange, asker),
         () ->
             call.start(upload.parseRevocation(wallClock.millis()), grant, revoked, door::publish));
+  }
+
+  /** The same for a request to {@code POST /v1/feeds}. */
+  public void switchFeed(Upload upload, Exchange exchange, Asker asker) throws Refusal {
+    take(upload);
+    Grant grant = upload.grant();
+    whenJudged(
+        new Call(upload, exchange, asker),
+        () ->
+            FeedCall.of(upload.parseSwitch(), grant, names, revoked)
+                .start(door::publish, reply -> asker.answer(exchange, reply)));
   }
 
   private void take(Upload upload) throws Refusal {

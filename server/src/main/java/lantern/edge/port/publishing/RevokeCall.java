@@ -85,7 +85,7 @@ final class RevokeCall {
     caller.accept(HttpReply.json(status, json.close('}')));
   }
 
-  private static ErrorCode codeOf(Outcome failure) {
+  static ErrorCode codeOf(Outcome failure) {
     return switch (failure) {
       case Outcome.Refused.HOME_UNREACHABLE -> ErrorCode.HOME_UNREACHABLE;
       case Outcome.Refused.NOT_UPGRADED -> ErrorCode.NOT_READY;

@@ -1,5 +1,6 @@
 package lantern.edge.port.publishing;
 
+import lantern.edge.port.protocol.FeedBody;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -128,6 +129,12 @@ public final class Upload {
     byte[] whole = text;
     discard();
     return RevokeBody.parse(whole, length, nowMillis);
+  }
+
+  FeedBody parseSwitch() throws Refusal {
+    byte[] whole = text;
+    discard();
+    return FeedBody.parse(whole, length);
   }
 
   void discard() {

@@ -1,0 +1,123 @@
+package lantern.replication.publish;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.log.LaneIndex;
+import lantern.base.log.LaneIndex.Numbered;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Feed;
+import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
+
+/** Switches {@link Feed feeds}, and gives events their numbers in them, for one batch. */
+final class Labeller {
+  /** A part this near the end of its range moves on. No batch has so many events. */
+  private static final long LAST_NUMBERS = 1 << 20;
+
+  /** A part of a feed, as the batch leaves it. */
+  static final class Part {
+    private final Topic topic;
+    private long head;
+
+    /** The batch holds its reset, which tells readers of the gap, and none of its events. */
+    private boolean isSwitched;
+
+    private Part(Topic topic, long head) {
+      this.topic = topic;
+      this.head = head;
+      if (Feed.isOnAt(head) && !Feed.isOnAt(head + LAST_NUMBERS)) {
+        flip();
+        if (mayBeTurnedOn()) flip();
+      }
+    }
+
+    private boolean mayBeTurnedOn() {
+      return head < Draft.MAX_RESET_SEQ;
+    }
+
+    private void flip() {
+      head = Feed.switchedFrom(head);
+      isSwitched = true;
+    }
+  }
+
+  private final LaneIndex index;
+  private final Map<String, @Nullable Part[]> byPrefix = new LinkedHashMap<>();
+
+  Labeller(LaneIndex index) {
+    this.index = index;
+  }
+
+  /** Takes a {@link Draft#switching switch}. One that changes nothing counts as a duplicate. */
+  Outcome answer(Draft draft, Epoch epoch, Rations topics) {
+    Part part;
+    try {
+      part = partOf(Feed.ofPart(draft.topic()).prefix(), Feed.partNumberOf(draft.topic()));
+    } catch (UncheckedIOException unreadable) {
+      return Outcome.Refused.OVERLOADED;
+    }
+    boolean changes = draft.turnsOn() != Feed.isOnAt(part.head);
+    if (changes && draft.turnsOn() && !part.mayBeTurnedOn()) return new Outcome.WrongSeq(part.head);
+    if (changes && part.head == 0) {
+      if (!topics.admits(part.topic)) return Outcome.Refused.TOO_MANY_TOPICS;
+      topics.charge(part.topic, 1);
+    }
+    if (changes) part.flip();
+    return new Outcome.Stored(new Cursor(epoch, part.head), !changes);
+  }
+
+  /**
+   * The parts that are on and show this topic. Ask before the topic's drafts are numbered, so that
+   * none is stored without its label.
+   *
+   * @throws UncheckedIOException if the disk cannot say
+   */
+  List<Part> showing(Topic topic) {
+    if (topic.isHidden()) return List.of();
+    int number = Feed.partNumberOf(topic);
+    var ofHome = partOf(topic.home().name(), number);
+    // The pattern a/b/* does not cover the topic a/b, so neither does the feed.
+    boolean isBelowProject = topic.project().length() < topic.name().length();
+    var ofProject = isBelowProject ? partOf(topic.project(), number) : null;
+    if (ofProject == null || !Feed.isOnAt(ofProject.head))
+      return Feed.isOnAt(ofHome.head) ? List.of(ofHome) : List.of();
+    return Feed.isOnAt(ofHome.head) ? List.of(ofProject, ofHome) : List.of(ofProject);
+  }
+
+  /** Call it for each event in the batch's order, once every draft has its outcome. */
+  static Numbered labelled(Numbered event, List<Part> parts) {
+    if (parts.isEmpty()) return event;
+    var places = new ArrayList<Numbered.Place>(parts.size());
+    for (var part : parts) {
+      if (!part.isSwitched) places.add(new Numbered.Place(part.topic, ++part.head));
+    }
+    return event.in(places);
+  }
+
+  /** The resets that switch parts. */
+  List<Numbered> switches() {
+    var resets = new ArrayList<Numbered>(0);
+    for (var parts : byPrefix.values()) {
+      for (var part : parts) {
+        if (part != null && part.isSwitched)
+          resets.add(new Numbered(part.topic, part.head, null, new byte[0]));
+      }
+    }
+    return resets;
+  }
+
+  private Part partOf(String prefix, int number) {
+    var parts = byPrefix.computeIfAbsent(prefix, _ -> new Part[Feed.PARTS]);
+    if (parts[number] instanceof Part known) return known;
+    var topic = new Feed(prefix).part(number);
+    var part = new Part(topic, index.lastSeq(topic));
+    parts[number] = part;
+    return part;
+  }
+}
