@@ -51,9 +51,9 @@ $defs:
       error:
         description: Only after `outcome_unknown` may a published event be stored.
         enum: [bad_request, bad_topic, bad_cursor, unknown_home, too_many_topics, unauthorized,
-          forbidden, wrong_region, not_found, method_not_allowed, wrong_seq, already_subscribed,
-          expired, unknown_cursor, requested, too_large, overloaded, home_unreachable, not_ready,
-          outcome_unknown]
+          forbidden, wrong_region, not_found, no_feed, method_not_allowed, wrong_seq,
+          already_subscribed, expired, unknown_cursor, requested, too_large, overloaded,
+          home_unreachable, not_ready, outcome_unknown]
       message: { description: For people., type: string }
       topic: { description: The topic whose request was refused., type: string }
       request: { description: The refused request was a join., const: join }

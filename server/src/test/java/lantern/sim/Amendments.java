@@ -50,7 +50,7 @@ public final class Amendments {
     try (var world = new World(settings, UnevenLanes.draw(settings, seed), random.nextLong())) {
       Seeds.showProductLog(world);
       try {
-        new Amendments(world).play();
+        new Amendments(world).play(seed);
       } catch (RuntimeException | AssertionError e) {
         throw Seeds.failure(seed, world, e);
       }
@@ -58,7 +58,7 @@ public final class Amendments {
     }
   }
 
-  private void play() {
+  private void play(long seed) {
     var file = write(false);
     for (var region : lasting) {
       world.in(region).forEach(it -> start(it, written.getLast()));
@@ -69,6 +69,7 @@ public final class Amendments {
     order(file);
     world.author.keeps = true;
     world.author.start(MILLISECONDS.toNanos(150));
+    Indexers.start(world, seed);
     for (int step = 0; step < 3; step++) file = amend(file);
     isVisited = true;
     order(files.listing(world.machines, file.retention()));

@@ -2,6 +2,7 @@ package lantern.sim;
 
 import static lantern.sim.Judge.require;
 
+import java.util.stream.Stream;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics.Page;
@@ -25,13 +26,15 @@ public final class Auditor {
     this.topic = topic;
     this.truth = world.judge.newest(topic);
     this.throughSeq = truth.head(topic);
+    if (topic.isPart()) seq = truth.lastReset(topic, throughSeq);
   }
 
   /** Damage that nobody has read yet shows here, and must be repaired in time. */
   public static void readEverything(World world) {
+    var topics = Stream.concat(world.topics.stream(), world.feedParts.stream()).toList();
     var auditors =
         world.machines.stream()
-            .flatMap(machine -> world.topics.stream().map(topic -> new Auditor(machine, topic)))
+            .flatMap(machine -> topics.stream().map(topic -> new Auditor(machine, topic)))
             .filter(it -> it.machine.process.keeps(it.topic.home()))
             .toList();
     auditors.forEach(Auditor::readOn);

@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +23,10 @@ import lantern.base.topic.Writer;
 final class Batches implements AutoCloseable {
   private static final String RESET = "reset ";
 
-  private record Written(Entry entry, List<TopicEvent> events) {}
+  /**
+   * @param shown the events of feeds' parts
+   */
+  private record Written(Entry entry, List<TopicEvent> events, List<TopicEvent> shown) {}
 
   private final Map<TopicDigest, Topic> topics = new HashMap<>();
   private final Map<TopicDigest, Topic> byOwnerRecord = new HashMap<>();
@@ -57,7 +61,8 @@ final class Batches implements AutoCloseable {
   /** Whether it is new. */
   boolean add(Entry entry) {
     if (byChain.containsKey(entry.chain())) return false;
-    byChain.put(entry.chain(), new Written(entry, decode(entry)));
+    var all = decode(entry).stream().collect(partitioningBy(it -> it.topic().isPart()));
+    byChain.put(entry.chain(), new Written(entry, all.get(false), all.get(true)));
     return true;
   }
 
@@ -73,6 +78,11 @@ final class Batches implements AutoCloseable {
 
   List<TopicEvent> eventsOf(Entry entry) {
     return byChain.get(entry.chain()).events;
+  }
+
+  /** Those of feeds' parts. A switch has no data. */
+  List<TopicEvent> shownIn(Entry entry) {
+    return byChain.get(entry.chain()).shown;
   }
 
   /** The owners that an entry records. */
@@ -99,7 +109,7 @@ final class Batches implements AutoCloseable {
     for (var group : batch.groups()) {
       var topic = topics.get(group.topic());
       if (topic == null) continue; // A reset's second group, or an owner.
-      if (batch.isReset(group)) {
+      if (batch.isReset(group) && !topic.isPart()) {
         var key = batch.bytesOf(group).position(group.offset() + 1);
         String name = RESET + new KeyDigest(key.getLong(), key.getInt());
         events.add(new TopicEvent(topic, group.firstSeq(), name.getBytes(ISO_8859_1)));
@@ -107,6 +117,7 @@ final class Batches implements AutoCloseable {
         unpacker.unpack(batch.bytesOf(group), group, dictionary, topic, 0, events::add);
       }
     }
+    events.replaceAll(event -> event.at(batch.timeMillis()));
     return events;
   }
 

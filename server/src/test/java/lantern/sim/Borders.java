@@ -22,9 +22,11 @@ public final class Borders {
   private static final int REGIONS = 4;
 
   private final World world;
+  private final long seed;
   private final ResidencyJudge judge;
 
-  private Borders(World world) {
+  private Borders(World world, long seed) {
+    this.seed = seed;
     this.world = world;
     this.judge = new ResidencyJudge(world);
   }
@@ -38,7 +40,7 @@ public final class Borders {
     if (random.nextInt(3) == 0) settings = settings.withLanes(2).inColumns();
     try (var world = new World(settings, random.nextLong())) {
       Seeds.showProductLog(world);
-      var borders = new Borders(world);
+      var borders = new Borders(world, seed);
       try {
         if (changes) borders.keepChangingTheLists();
         else borders.meetEveryFault();
@@ -125,6 +127,7 @@ public final class Borders {
     }
     world.author.keeps = true;
     world.author.start(MILLISECONDS.toNanos(60));
+    Indexers.start(world, seed);
   }
 
   /** The third region is always a way round a cut between the first two, which may last. */

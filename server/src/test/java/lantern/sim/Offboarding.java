@@ -65,6 +65,7 @@ public final class Offboarding {
             for (int i = 0; i < 2; i++) world.addGateway(world.any(world.topology.regions()));
             world.view(world.topics, world.hosts());
             world.author.start(MILLISECONDS.toNanos(200));
+            Indexers.start(world, seed);
             play.accept(world);
           });
     }

@@ -53,7 +53,7 @@ public final class Reconfigurations {
     try (var world = new World(settings, UnevenLanes.dealt(settings), random.nextLong())) {
       Seeds.showProductLog(world);
       try {
-        new Reconfigurations(world, seed % 2 == 0).play();
+        new Reconfigurations(world, seed % 2 == 0).play(seed);
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError(
             "seed %d at %d ms: %s"
@@ -64,7 +64,7 @@ public final class Reconfigurations {
     }
   }
 
-  private void play() {
+  private void play(long seed) {
     lasting().forEach(region -> listed.addAll(world.in(region).subList(0, 3)));
     write();
     listed.forEach(machine -> files.start(machine, written.getLast()));
@@ -73,6 +73,7 @@ public final class Reconfigurations {
     awaitWell();
     view(lasting());
     world.author.start(MILLISECONDS.toNanos(200));
+    Indexers.start(world, seed);
     if (isCalm) publishWithNoFailure();
     for (int step = 0; step < 6; step++) {
       switch (world.random.nextInt(5)) {

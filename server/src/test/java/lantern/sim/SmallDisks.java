@@ -50,7 +50,7 @@ public final class SmallDisks {
     try (var world = new World(settings, random.nextLong())) {
       Seeds.showProductLog(world);
       try {
-        new SmallDisks(world).run(faultsLast);
+        new SmallDisks(world).play(seed, faultsLast);
         return world.counts;
       } catch (RuntimeException | AssertionError e) {
         world.machines.stream().filter(Machine::isUp).forEach(it -> it.process.traceState());
@@ -61,7 +61,7 @@ public final class SmallDisks {
     }
   }
 
-  private void run(boolean faultsLast) {
+  private void play(long seed, boolean faultsLast) {
     world.indexLimits = world.indexLimits.withDictionaryReach(Packer.DICTIONARY_REACH_BYTES / 16);
     for (var machine : world.machines) {
       machine.disk.staySmall((long) world.any(List.of(20, 20, 28, 256)) * MIB, MIB);
@@ -70,6 +70,7 @@ public final class SmallDisks {
     for (int i = 0; i < 2; i++) world.view(world.topics, world.hosts());
     world.author.fields = world.any(List.of(0, 40));
     world.author.start(MILLISECONDS.toNanos(300));
+    Indexers.start(world, seed);
     var nemesis = new Nemesis(world);
     Runnable endLastingFaults = faultsLast ? new LastingFaults(world)::finish : () -> {};
     flood();

@@ -8,6 +8,7 @@ import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.base.identity.TokenId;
 import lantern.base.topic.Topic;
+import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
 import lantern.edge.delivery.Session;
@@ -59,7 +60,7 @@ public final class TokenHolder implements Outlet {
   }
 
   public boolean hasEveryTopic() {
-    return session != null && subscribed.size() == topicsHere().size();
+    return session != null && subscribed.containsAll(topicsHere());
   }
 
   private List<Topic> topicsHere() {
@@ -98,6 +99,9 @@ public final class TokenHolder implements Outlet {
     guard();
     var opened = session;
     topicsHere().forEach(topic -> subscribe(opened, topic));
+    for (var part : world.feedParts) {
+      if (process.keeps(part.home()) && process.hasFeeds()) subscribe(opened, part);
+    }
   }
 
   private void request(Program at) {
@@ -147,7 +151,11 @@ public final class TokenHolder implements Outlet {
       case Frame.Published it -> served(it.topic());
       case Frame.Reset it -> served(it.topic());
       case Frame.Failure failure -> {
-        var topic = Topic.parse(failure.topic()).orElseThrow();
+        var topic = Topic.parseOrPart(failure.topic()).orElseThrow();
+        if (failure.code() == ErrorCode.NO_FEED) {
+          subscribed.remove(topic);
+          return;
+        }
         var current = session;
         if (subscribed.remove(topic)) interruptions++;
         world.time.after(RETRY_NANOS, () -> subscribe(current, topic));

@@ -24,6 +24,8 @@ public final class Truth {
 
   final Map<Topic, Writer> owners = new HashMap<>();
 
+  final FeedTruth feeds = new FeedTruth();
+
   int voters;
 
   /** How far a leader that could commit nothing has said, in time, that the lane has expired. */
@@ -40,12 +42,12 @@ public final class Truth {
   }
 
   public long head(Topic topic) {
-    return events(topic).size();
+    return topic.isPart() ? feeds.head(topic) : events(topic).size();
   }
 
   public Stored event(Topic topic, long seq) {
     Judge.require(seq <= head(topic), "an event that a client sees has committed in its epoch");
-    return events(topic).get((int) seq - 1);
+    return topic.isPart() ? feeds.event(topic, seq) : events(topic).get((int) seq - 1);
   }
 
   /** Whether the topic's events up to that number all came before the end of that epoch. */

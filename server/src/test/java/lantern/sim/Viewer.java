@@ -13,7 +13,9 @@ import lantern.base.cluster.Region;
 import lantern.base.seal.Seal;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
+import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
 import lantern.edge.delivery.Session;
@@ -67,11 +69,17 @@ public final class Viewer implements Outlet {
   }
 
   public long seq(Topic topic) {
-    return cursors.containsKey(topic) ? cursors.get(topic).seq() : 0;
+    if (cursors.containsKey(topic)) return cursors.get(topic).seq();
+    return topic.isPart() ? Feed.RANGE : 0;
   }
 
   public boolean hasEverything() {
-    return topics.stream().allMatch(topic -> subscribed.contains(topic) && isAtHead(topic));
+    return topics.stream().allMatch(this::hasAllOf);
+  }
+
+  private boolean hasAllOf(Topic topic) {
+    if (Feed.isOff(topic, world.judge.head(topic))) return !subscribed.contains(topic);
+    return subscribed.contains(topic) && isAtHead(topic);
   }
 
   boolean hasExchangedSeals() {
@@ -151,7 +159,7 @@ public final class Viewer implements Outlet {
 
   private void subscribe(Session on, Topic topic) {
     if (!on.equals(session)) return;
-    if (!process.keeps(topic.home())) {
+    if (!process.keeps(topic.home()) || (topic.isPart() && !process.hasFeeds())) {
       world.time.after(RETRY_NANOS, () -> subscribe(on, topic));
       return;
     }
@@ -177,6 +185,16 @@ public final class Viewer implements Outlet {
     if (!cursors.getOrDefault(topic, at).epoch().equals(at.epoch())) return true;
     return head > at.seq()
         && world.judge.truth(topic, at.epoch()).lastReset(topic, head) > at.seq();
+  }
+
+  /** With no cursor, it may have met a replica that the first switch has yet to reach. */
+  private void toldOff(Topic part) {
+    Judge.require(
+        world.judge.historyIsLost
+            || !cursors.containsKey(part)
+            || world.judge.mayHaveBeenOffSince(part, cursors.get(part)),
+        "a reader is told no_feed only if the feed has been off since its cursor");
+    world.count("readers told that a feed is off");
   }
 
   @Override
@@ -209,6 +227,7 @@ public final class Viewer implements Outlet {
         Judge.require(
             judge.historyIsLost || !isOwedReset(topic, at, head),
             "a reset that is owed comes first");
+        Judge.require(!Feed.isOff(topic, at.seq()), "a feed that is off gives no cursor");
         cursors.put(topic, at);
       }
       case Frame.Published event -> {
@@ -225,7 +244,7 @@ public final class Viewer implements Outlet {
                     .equals(Batches.name(event.data())),
             "a subscriber gets the event that has that number");
         cursors.put(topic, new Cursor(cursors.get(topic).epoch(), event.seq()));
-        world.count("events delivered");
+        world.count(topic.isPart() ? "events delivered in feeds" : "events delivered");
       }
       case Frame.Reset reset -> {
         requireQuiet(reset.topic(), reset.at(), reset.quietSince());
@@ -238,6 +257,8 @@ public final class Viewer implements Outlet {
                 || !judge.isEarlier(
                     reset.topic(), reset.at().epoch(), cursors.get(reset.topic()).epoch()),
             "a subscriber is never taken back to an earlier epoch");
+        Judge.require(
+            !Feed.isOff(reset.topic(), reset.at().seq()), "a feed that is off gives no cursor");
         cursors.put(reset.topic(), reset.at());
         world.trace(process.host + " sends " + reset);
         resets.add(reset);
@@ -268,7 +289,8 @@ public final class Viewer implements Outlet {
         world.count(latest instanceof Frame.Value ? "values delivered" : "values missing");
       }
       case Frame.Failure failure -> {
-        var topic = Topic.parse(failure.topic()).orElseThrow();
+        var topic = Topic.parseOrPart(failure.topic()).orElseThrow();
+        if (failure.code() == ErrorCode.NO_FEED) toldOff(topic);
         var current = session;
         subscribed.remove(topic);
         world.time.after(RETRY_NANOS, () -> subscribe(current, topic));

@@ -1,9 +1,9 @@
 package lantern.base.access;
 
-import lantern.base.topic.Feed;
 import java.util.List;
 import java.util.Optional;
 import lantern.base.identity.TokenId;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 

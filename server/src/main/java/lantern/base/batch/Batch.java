@@ -28,8 +28,9 @@ import lantern.base.topic.TopicEvent;
  * A reset is a series of one blob with no bytes. Version 1 had none, and is otherwise the same.
  *
  * <p>From version 3 there is {@code time}, which is the leader's wall clock. Only version 5 has a
- * {@link Label}, on series of one event. Versions 3 and 5 have {@code keep}. Keeping applies to the series' last event, which is then uncompressed, so that it
- * can be read even where the dictionary is gone.
+ * {@link Label}, on series of one event. Versions 3 and 5 have {@code keep}. Keeping applies to the
+ * series' last event, which is then uncompressed, so that it can be read even where the dictionary
+ * is gone.
  */
 public final class Batch {
   /** The newest, for a batch with a label. It needs feature level 4. */

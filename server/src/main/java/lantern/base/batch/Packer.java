@@ -171,7 +171,8 @@ public final class Packer implements AutoCloseable {
     out.put(Batch.plainBlob(NONE));
   }
 
-  private void putSeries(ByteBuffer out, List<Numbered> events, boolean hasKeepField, long timeMillis) {
+  private void putSeries(
+      ByteBuffer out, List<Numbered> events, boolean hasKeepField, long timeMillis) {
     Topic topic = events.getFirst().topic();
     long seq = events.getFirst().seq();
     out.putLong(topic.digestHigh()).putLong(topic.digestLow());

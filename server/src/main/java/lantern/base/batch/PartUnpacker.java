@@ -47,8 +47,8 @@ public final class PartUnpacker {
       var label = Label.take(blobs);
       var blob = Batch.blob(blobs);
       if (!isWanted) return null;
-      byte[] data = unpacker.expand(
-          blob, part.dictionary() instanceof byte[] it ? dictionaryOf(it) : null);
+      byte[] data =
+          unpacker.expand(blob, part.dictionary() instanceof byte[] it ? dictionaryOf(it) : null);
       return label == null ? data : label.wrap(topic, data);
     } catch (RuntimeException damage) {
       throw new WireReader.Malformed("events cannot be unpacked: " + damage);

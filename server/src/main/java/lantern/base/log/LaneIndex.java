@@ -134,7 +134,13 @@ public interface LaneIndex {
    *
    * @param places its numbers in the feeds that show it
    */
-  record Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data, int keepSeconds, List<Place> places) {
+  record Numbered(
+      Topic topic,
+      long seq,
+      @Nullable KeyDigest key,
+      byte[] data,
+      int keepSeconds,
+      List<Place> places) {
     public record Place(Topic part, long seq) {}
 
     public Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data, int keepSeconds) {

@@ -1,12 +1,12 @@
 package lantern.edge.delivery;
 
-import lantern.base.topic.Feed;
 import static lantern.base.cluster.Invariants.check;
 
 import java.util.List;
 import java.util.OptionalLong;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
+import lantern.base.topic.Feed;
 import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
@@ -163,7 +163,8 @@ final class EventSubscription extends Subscription {
     if (inAnyEpoch instanceof Start.Last last) seq = Math.max(seq, last.on(feed.topic, head).seq());
     inAnyEpoch = null;
     search = null;
-    answerUnlessOff(new Frame.Subscribed(feed.topic, new Cursor(epoch, seq), head.seq(), quietSince(head)));
+    answerUnlessOff(
+        new Frame.Subscribed(feed.topic, new Cursor(epoch, seq), head.seq(), quietSince(head)));
   }
 
   private void reset(Cursor head, Frame.Reason reason) {

@@ -1,8 +1,8 @@
 package lantern.edge.delivery;
 
-import lantern.base.topic.Feed;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,8 @@ public sealed interface Start {
   default Cursor on(Topic topic, Cursor head) {
     return switch (this) {
       case Latest _ -> head;
-      case First _ -> new Cursor(head.epoch(), topic.isPart() ? Math.min(head.seq(), Feed.RANGE) : 0);
+      case First _ ->
+          new Cursor(head.epoch(), topic.isPart() ? Math.min(head.seq(), Feed.RANGE) : 0);
       case Unplaced _ -> head.seq() == 0 ? head : new Cursor(Epoch.NONE, 0);
       case After(Cursor cursor) -> cursor;
       case Given(Cursor cursor) -> cursor.renamedFor(topic);

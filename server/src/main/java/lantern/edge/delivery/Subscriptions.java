@@ -80,7 +80,8 @@ final class Subscriptions {
   void giveUp(Subscription subscription, ErrorCode refusal) {
     remove(subscription);
     String message = "the replica cannot read this topic just now; retry with the same cursor";
-    refuse(subscription.feed.topic, refusal, refusal == ErrorCode.NO_FEED ? Start.NO_FEED : message);
+    refuse(
+        subscription.feed.topic, refusal, refusal == ErrorCode.NO_FEED ? Start.NO_FEED : message);
   }
 
   boolean canAnswerRequest() {

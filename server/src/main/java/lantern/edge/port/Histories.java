@@ -1,6 +1,5 @@
 package lantern.edge.port;
 
-import lantern.base.topic.Feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -14,6 +13,7 @@ import lantern.base.access.Grant;
 import lantern.base.cluster.Region;
 import lantern.base.fairness.Holdings.Owner;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topic;
@@ -103,7 +103,8 @@ record Histories(
       throws Refusal {
     List<Topic> named = query.topics("topic", names);
     if (named.isEmpty()) throw Refusal.badRequest("the URL needs ?topic=");
-    if (named.size() > 1) throw Refusal.badRequest("this reads one topic, or one part of a feed, at a time");
+    if (named.size() > 1)
+      throw Refusal.badRequest("this reads one topic, or one part of a feed, at a time");
     Topic topic = named.getFirst();
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
     if (isValue && topic.isPart()) throw new Refusal(ErrorCode.BAD_TOPIC, Start.NO_WATCH);
@@ -145,7 +146,8 @@ record Histories(
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
     Cursor after = asked.start.on(topic, head);
     // A cursor may be from a switch that has yet to reach this replica.
-    if (Feed.isOff(topic, head.seq()) && !(Feed.isOnAt(after.seq()) && Certainty.isAhead(after, head))) throw noFeed();
+    if (Feed.isOff(topic, head.seq())
+        && !(Feed.isOnAt(after.seq()) && Certainty.isAhead(after, head))) throw noFeed();
     boolean isValue = asked.start instanceof Start.Newest;
     if (isValue && head.seq() == 0) {
       exchange.answer(value(new Frame.NoValue(topic, head, Frame.Absence.UNUSED), standing));

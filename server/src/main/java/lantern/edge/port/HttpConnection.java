@@ -365,8 +365,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     }
   }
 
-  private void beginPublish(HttpRequest request, Exchange exchange, String path)
-      throws Refusal {
+  private void beginPublish(HttpRequest request, Exchange exchange, String path) throws Refusal {
     Verdict.Accepted token = authenticate(request);
     if (path.equals("/v1/revoke")) RevokeBody.checkSender(shard.parts.access(), token.grant());
     // Past its share, a publisher is still answered, but does not keep the socket.

@@ -1,7 +1,5 @@
 package lantern.replication.publish;
 
-import lantern.base.log.Entry;
-import lantern.base.batch.Label;
 import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
@@ -14,6 +12,8 @@ import java.util.OptionalLong;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.Outcome.Refused;
+import lantern.base.batch.Label;
+import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex;
 import lantern.base.log.LaneIndex.Numbered;
 import lantern.base.topic.Cursor;

@@ -196,6 +196,7 @@ final class BatchTest {
     batch.keys().forEach(key -> assertTrue(key.seq() > 0));
     for (var group : batch.groups()) {
       var bytes = batch.bytesOf(group);
+      Label.take(bytes);
       for (int n = 0; n < group.count(); n++) Batch.blob(bytes);
       assertEquals(group.offset() + group.length(), bytes.position());
       assertTrue(group.length() <= Batch.MAX_GROUP_BYTES);

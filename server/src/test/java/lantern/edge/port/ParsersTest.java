@@ -170,7 +170,9 @@ class ParsersTest {
 
   static PublishBody parse(byte[] body) throws Refusal {
     return PublishBody.parse(
-        body, body.length, new TopicNames(Port.TOPOLOGY, Port.TOPOLOGY.regions().getFirst(), () -> true));
+        body,
+        body.length,
+        new TopicNames(Port.TOPOLOGY, Port.TOPOLOGY.regions().getFirst(), () -> true));
   }
 
   private static String event(String data, String more) {

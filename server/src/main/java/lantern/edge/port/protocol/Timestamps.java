@@ -1,13 +1,9 @@
 package lantern.edge.port.protocol;
 
-import lantern.base.topic.TopicEvent;
-import java.time.Instant;
 import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
-import java.util.Locale;
 import java.util.regex.Pattern;
+import lantern.base.topic.TopicEvent;
 
 /** Wall-clock times, as the API shows and takes them. */
 public final class Timestamps {

@@ -1,11 +1,11 @@
 package lantern.edge.port.protocol;
 
-import java.util.function.BooleanSupplier;
-import lantern.base.topic.Feed;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 
@@ -19,7 +19,8 @@ public record TopicNames(Topology topology, Region region, BooleanSupplier hasFe
       "feeds need feature level 4, which this process does not know to be in force; see `lantern status`";
 
   public Topic resolve(String name) throws Refusal {
-    return served(Topic.parse(name).orElseThrow(() -> new Refusal(ErrorCode.BAD_TOPIC, Topic.RULE)));
+    return served(
+        Topic.parse(name).orElseThrow(() -> new Refusal(ErrorCode.BAD_TOPIC, Topic.RULE)));
   }
 
   /** For a reader, who may also name a part of a feed. */
@@ -27,12 +28,14 @@ public record TopicNames(Topology topology, Region region, BooleanSupplier hasFe
     if (Feed.parsePart(name).orElse(null) instanceof Topic part) return servedPart(part);
     if (Feed.parse(name).isEmpty()) return resolve(name);
     throw new Refusal(
-        ErrorCode.BAD_TOPIC, "that is a feed; name each of its parts here, from %1$s/0 to %1$s/7".formatted(name));
+        ErrorCode.BAD_TOPIC,
+        "that is a feed; name each of its parts here, from %1$s/0 to %1$s/7".formatted(name));
   }
 
   /** The feed's parts. */
   public List<Topic> resolveFeed(String name) throws Refusal {
-    var parts = Feed.parse(name).orElseThrow(() -> new Refusal(ErrorCode.BAD_TOPIC, Feed.RULE)).parts();
+    var parts =
+        Feed.parse(name).orElseThrow(() -> new Refusal(ErrorCode.BAD_TOPIC, Feed.RULE)).parts();
     servedPart(parts.getFirst());
     return parts;
   }

@@ -16,7 +16,6 @@ import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
-import lantern.base.cluster.Topology;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.port.limits.ClientAdmission;
@@ -97,7 +96,8 @@ public final class Publishes {
     this.replies =
         new PublishReplies(results, admission.publishRequests, admission.meters.refusals);
     this.beat = new PublishBeat(publisher, loop, isForPublishers, this::turn);
-    this.door = new AdmissionController(beat, admission.publishBytes, names.region(), admission::doorNanos);
+    this.door =
+        new AdmissionController(beat, admission.publishBytes, names.region(), admission::doorNanos);
   }
 
   /** Whether the request will be refused, whatever the rest of its text is. */

@@ -1,6 +1,5 @@
 package lantern.edge.port.publishing;
 
-import lantern.edge.port.protocol.FeedBody;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -13,6 +12,7 @@ import lantern.base.revoked.Revocation;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.protocol.FeedBody;
 import lantern.edge.port.protocol.Opening;
 import lantern.edge.port.protocol.PublishBody;
 import lantern.edge.port.protocol.Refusal;
