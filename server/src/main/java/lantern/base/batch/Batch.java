@@ -27,14 +27,17 @@ import lantern.base.topic.TopicEvent;
  *
  * A reset is a series of one blob with no bytes. Version 1 had none, and is otherwise the same.
  *
- * <p>From version 3 there is {@code time}, which is the leader's wall clock. Only version 5 has a
- * {@link Label}, on series of one event. Versions 3 and 5 have {@code keep}. Keeping applies to the
+ * <p>From version 3 there is {@code time}, which is the leader's wall clock. Only version 8 has a
+ * {@link Label}, on series of one event. Versions 3 and 8 have {@code keep}. Keeping applies to the
  * series' last event, which is then uncompressed, so that it can be read even where the dictionary
  * is gone.
  */
 public final class Batch {
-  /** The newest, for a batch with a label. It needs feature level 4. */
-  static final byte VERSION = 5;
+  /**
+   * The newest, for a batch with a label. It needs feature level 4. There are no versions 5 to 7,
+   * so that no flipped bit turns this or version 4 into another: see {@link BatchTime}.
+   */
+  static final byte VERSION = 8;
 
   static final byte TIMED_VERSION = 4;
 
@@ -90,7 +93,7 @@ public final class Batch {
     var in = at(Entry.HEADER_BYTES);
     int version = Byte.toUnsignedInt(in.get());
     if (version > VERSION) throw new NewerFormat(entry.position(), "batch version " + version);
-    require(version >= 1);
+    require(isKnown(version));
     timeMillis = version > PLAIN_VERSION ? BatchTime.read(in) : TopicEvent.NO_TIME;
     long reference = number(in);
     require(reference <= entry.position());
@@ -120,6 +123,10 @@ public final class Batch {
         groups.add(new Group(place.part(), place.seq(), 1, start, in.position() - start));
       }
     }
+  }
+
+  static boolean isKnown(int version) {
+    return version == VERSION || (version >= 1 && version <= TIMED_VERSION);
   }
 
   static boolean hasKeepField(int version) {

@@ -19,7 +19,7 @@ public final class BatchTime {
   /** Takes a heap buffer that is positioned at a body. Empty if the bytes are damaged. */
   public static OptionalLong ofOpening(ByteBuffer body) {
     int version = body.get();
-    if (version < 1 || version > Batch.VERSION) return OptionalLong.empty();
+    if (!Batch.isKnown(version)) return OptionalLong.empty();
     try {
       return OptionalLong.of(version > Batch.PLAIN_VERSION ? read(body) : TopicEvent.NO_TIME);
     } catch (BufferUnderflowException | IllegalArgumentException damaged) {

@@ -1,5 +1,7 @@
 package lantern.base.batch;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.ByteBuffer;
@@ -7,10 +9,11 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class BatchTimeTest {
-  @Test
-  void aDamagedTimeIsNeverShown() {
+  @ParameterizedTest
+  @ValueSource(bytes = {Batch.TIMED_VERSION, Batch.VERSION})
+  void aDamagedTimeIsNeverShown(byte version) {
     long millis = 1_799_436_123_456L;
-    var body = ByteBuffer.allocate(BatchTime.OPENING_BYTES).put(Batch.VERSION);
+    var body = ByteBuffer.allocate(BatchTime.OPENING_BYTES).put(version);
     BatchTime.put(body, millis);
     assertEquals(OptionalLong.of(millis), BatchTime.ofOpening(ByteBuffer.wrap(body.array())));
     for (int bit = 0; bit < 8 * body.position(); bit++) {
