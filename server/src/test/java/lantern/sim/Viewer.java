@@ -69,21 +69,25 @@ public final class Viewer implements Outlet {
   }
 
   public long seq(Topic topic) {
-    if (cursors.containsKey(topic)) return cursors.get(topic).seq();
-    return topic.isPart() ? Feed.RANGE : 0;
+    return cursors.containsKey(topic) ? cursors.get(topic).seq() : 0;
   }
 
   public boolean hasEverything() {
     return topics.stream().allMatch(this::hasAllOf);
   }
 
+  private boolean isOff(Topic topic) {
+    return topic.isPart() && !Feed.isOnAt(world.judge.head(topic));
+  }
+
   private boolean hasAllOf(Topic topic) {
-    if (Feed.isOff(topic, world.judge.head(topic))) return !subscribed.contains(topic);
+    if (isOff(topic)) return !subscribed.contains(topic);
     return subscribed.contains(topic) && isAtHead(topic);
   }
 
   boolean hasExchangedSeals() {
-    return session != null && topics.stream().map(Topic::home).allMatch(sealed::contains);
+    return session != null
+        && topics.stream().filter(it -> !isOff(it)).map(Topic::home).allMatch(sealed::contains);
   }
 
   private boolean isAtHead(Topic topic) {

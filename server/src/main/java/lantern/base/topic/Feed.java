@@ -20,6 +20,13 @@ public record Feed(String prefix) {
   public static final String RULE =
       "a feed is <home>/* or <home>/<project>/*, in at most 253 bytes of UTF-8";
 
+  /** What to tell a user who reads a feed that is off. */
+  public static final String OFF =
+      "this feed is off; turn it on with POST /v1/feeds, or `lantern feed on`";
+
+  /** What to tell a user who asks for a feed's value. */
+  public static final String NO_WATCH = "a feed has no value to watch; subscribe to it";
+
   /** Where a part stands once it has first been turned on. */
   public static final long RANGE = 1L << 40;
 

@@ -2,7 +2,6 @@ package lantern.edge.delivery;
 
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
-import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +9,6 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Start {
   /** What to tell a user whose cursor was refused. */
   String RULE = "a cursor is 0, or <epoch>-<seq> exactly as Lantern gave it";
-
-  /** What to tell a user who reads a feed that is off. */
-  String NO_FEED = "this feed is off; turn it on with POST /v1/feeds, or `lantern feed on`";
-
-  /** What to tell a user who asks for a feed's value. */
-  String NO_WATCH = "a feed has no value to watch; subscribe to it";
 
   /** In an event stream's id, for a topic that was asked for with no cursor and not yet served. */
   String UNPLACED = new Cursor(Epoch.NONE, 0).toString();
@@ -69,8 +62,7 @@ public sealed interface Start {
   default Cursor on(Topic topic, Cursor head) {
     return switch (this) {
       case Latest _ -> head;
-      case First _ ->
-          new Cursor(head.epoch(), topic.isPart() ? Math.min(head.seq(), Feed.RANGE) : 0);
+      case First _ -> new Cursor(head.epoch(), 0);
       case Unplaced _ -> head.seq() == 0 ? head : new Cursor(Epoch.NONE, 0);
       case After(Cursor cursor) -> cursor;
       case Given(Cursor cursor) -> cursor.renamedFor(topic);

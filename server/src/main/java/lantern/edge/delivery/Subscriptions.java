@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +81,7 @@ final class Subscriptions {
   void giveUp(Subscription subscription, ErrorCode refusal) {
     remove(subscription);
     String message = "the replica cannot read this topic just now; retry with the same cursor";
-    refuse(
-        subscription.feed.topic, refusal, refusal == ErrorCode.NO_FEED ? Start.NO_FEED : message);
+    refuse(subscription.feed.topic, refusal, refusal == ErrorCode.NO_FEED ? Feed.OFF : message);
   }
 
   boolean canAnswerRequest() {
@@ -151,7 +151,7 @@ final class Subscriptions {
     } else if (request.start() instanceof Start.Mistaken(String advice)) {
       refuse(topic, ErrorCode.BAD_REQUEST, advice);
     } else if (topic.isPart() && request.start() instanceof Start.Newest) {
-      refuse(topic, ErrorCode.BAD_TOPIC, Start.NO_WATCH);
+      refuse(topic, ErrorCode.BAD_TOPIC, Feed.NO_WATCH);
     } else if (byTopic.size() >= Session.MAX_TOPICS) {
       refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
     } else if (session.outlet().isAtTokensLimit(topic)) {

@@ -107,7 +107,7 @@ record Histories(
       throw Refusal.badRequest("this reads one topic, or one part of a feed, at a time");
     Topic topic = named.getFirst();
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
-    if (isValue && topic.isPart()) throw new Refusal(ErrorCode.BAD_TOPIC, Start.NO_WATCH);
+    if (isValue && topic.isPart()) throw new Refusal(ErrorCode.BAD_TOPIC, Feed.NO_WATCH);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
     if (isValue) refuseIfAbandoned(topic.home());
@@ -394,7 +394,7 @@ record Histories(
   }
 
   private static Refusal noFeed() {
-    return new Refusal(ErrorCode.NO_FEED, Start.NO_FEED);
+    return new Refusal(ErrorCode.NO_FEED, Feed.OFF);
   }
 
   private static Refusal unreadable() {

@@ -39,6 +39,8 @@ class LabelsTest {
     var readers =
         List.of(
             world.view(PROJECT.parts(), List.of(gateway)), world.view(HOME.parts(), world.in(0)));
+    world.settle();
+    readers.forEach(reader -> reader.resets.clear());
     var drafts = new ArrayList<Draft>();
     for (String name : List.of("acme/roadmap", "acme/a/b", "acme", "acme2/x", "acme/roadmap"))
       drafts.add(world.author.draft(topic("lisbon/" + name)));
@@ -82,6 +84,7 @@ class LabelsTest {
     var reader = world.view(PROJECT.parts(), List.of(replica));
     world.runUntil("it reads", reader::hasEverything);
 
+    reader.resets.clear();
     turn(PROJECT, false);
     world.publish(replica, BOARD);
     world.runUntil("it is told that the feed is off", reader::hasEverything);
