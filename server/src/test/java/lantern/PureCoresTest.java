@@ -61,7 +61,7 @@ class PureCoresTest {
           "java\\.security\\.MessageDigest",
           "javax\\.crypto\\.(Mac|spec\\.SecretKeySpec)",
           "java\\.util\\.Base64.*",
-          "java\\.time\\.Duration",
+          "java\\.time\\.(Duration|Instant)",
           "java\\.util\\.\\w*(List|Set|Map|Map\\$Entry|Queue|Deque|Collection|Iterator)",
           "java\\.util\\.(Arrays|BitSet|Collections|Comparator|Objects|Optional\\w*|zip\\.CRC32C)",
           "java\\.util\\.(function\\..*|stream\\..*|random\\.RandomGenerator|SplittableRandom)",
@@ -77,6 +77,7 @@ class PureCoresTest {
       anyOf(
           "java\\.lang\\.System\\.(?!arraycopy|getLogger).*",
           "java\\.lang\\.(Math\\.random|Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean).*",
+          "java\\.time\\.Instant\\.now.*",
           "java\\.lang\\.Class\\.(forName|getResource).*",
           "java\\.util\\.random\\.RandomGenerator\\.(getDefault|of)\\(.*",
           "java\\.util\\.SplittableRandom\\.<init>\\(\\)",

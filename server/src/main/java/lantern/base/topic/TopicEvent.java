@@ -1,9 +1,6 @@
 package lantern.base.topic;
 
 import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.util.Locale;
 
 /**
  * A committed event.
@@ -17,17 +14,14 @@ public record TopicEvent(Topic topic, long seq, byte[] data, long timeMillis) {
 
   public static final long NO_TIME = 0;
 
-  /** With all three decimals always, so that times sort as text. */
-  private static final DateTimeFormatter RFC_3339 =
-      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
-
   public TopicEvent(Topic topic, long seq, byte[] data) {
     this(topic, seq, data, NO_TIME);
   }
 
-  /** As the API shows a time. */
+  /** As the API shows a time: with all three decimals always, so that times sort as text. */
   public static String formatTime(long millis) {
-    return RFC_3339.format(Instant.ofEpochMilli(millis));
+    String text = Instant.ofEpochMilli(millis).toString();
+    return millis % 1000 == 0 ? text.replace("Z", ".000Z") : text;
   }
 
   public TopicEvent at(long millis) {

@@ -41,6 +41,7 @@ class LabelsTest {
             world.view(PROJECT.parts(), List.of(gateway)), world.view(HOME.parts(), world.in(0)));
     world.settle();
     readers.forEach(reader -> reader.resets.clear());
+    long earlier = eventsIn(HOME);
     var drafts = new ArrayList<Draft>();
     for (String name : List.of("acme/roadmap", "acme/a/b", "acme", "acme2/x", "acme/roadmap"))
       drafts.add(world.author.draft(topic("lisbon/" + name)));
@@ -50,7 +51,7 @@ class LabelsTest {
     world.runUntil("both have all", () -> readers.stream().allMatch(it -> it.hasEverything()));
 
     assertEquals(5, eventsIn(PROJECT));
-    assertEquals(7, eventsIn(HOME));
+    assertEquals(7, eventsIn(HOME) - earlier);
     readers.forEach(reader -> assertEquals(List.of(), reader.resets));
   }
 
