@@ -22,7 +22,7 @@ public interface Outlet {
         }
       };
 
-  /** Whether this turn's write should take another frame. True at the start of every turn. */
+  /** Whether this turn's write should take another frame. */
   boolean hasRoom();
 
   /**
@@ -41,7 +41,10 @@ public interface Outlet {
     return false;
   }
 
-  /** False if some bytes had to wait: the session then has no turn until {@link Session#resume}. */
+  /**
+   * False if some bytes had to wait: the session then has no turn until {@link Session#resume}. For
+   * a small write it may be the next turn that says so, which then starts with no room.
+   */
   boolean flush();
 
   /** Whether a flush would write nothing. An outlet may swallow frames that it is sent. */

@@ -237,7 +237,7 @@ abstract class Subscriber extends Client implements Outlet {
 
   @Override
   public boolean flush() {
-    return wire.flush();
+    return wire.flushSoon();
   }
 
   void drained() {

@@ -17,6 +17,7 @@ public final class WriteBuffer {
   final ByteBuffer records = ByteBuffer.allocateDirect(2 * BYTES);
 
   final SpillBuffer spillBuffer;
+  final Burst burst = new Burst();
 
   private final long unsentMaxBytes;
 
@@ -26,6 +27,13 @@ public final class WriteBuffer {
   public WriteBuffer(long unsentMaxBytes, long spillMaxBytes, SpillFile spill, Executor loop) {
     this.spillBuffer = new SpillBuffer(spillMaxBytes, spill, loop);
     this.unsentMaxBytes = unsentMaxBytes;
+  }
+
+  /**
+   * Sends what {@link ClientWire#flushSoon} has left. Call it before the thread does other work.
+   */
+  public void sendBurst() {
+    burst.send();
   }
 
   void countUnsent(int bytes) {

@@ -17,7 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The wires of one thread send frames of any size, in runs of turns, to sockets that take any
@@ -44,11 +45,12 @@ class RandomWiresTest {
             .build();
   }
 
-  @Test
-  void everyReaderGetsItsOwnBytesOnceAndInOrder() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyReaderGetsItsOwnBytesOnceAndInOrder(boolean inBursts) throws Exception {
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
-        new Play(seed, folder.resolve("spill")).run();
+        new Play(seed, inBursts, folder.resolve("spill")).run();
       } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError("seed " + seed + ": " + failure, failure);
       }
@@ -63,7 +65,10 @@ class RandomWiresTest {
     private final WriteBuffer buffer;
     private final List<byte[]> events = new ArrayList<>();
 
-    Play(int seed, Path path) {
+    private final boolean inBursts;
+
+    Play(int seed, boolean inBursts, Path path) {
+      this.inBursts = inBursts;
       random = new SplittableRandom(seed);
       // A reader is in one large frame at a time, so the disk falls behind but refuses none.
       file = new SpillFile(path, (long) READERS * MAX_DATA_BYTES, () -> true, disk);
@@ -73,6 +78,7 @@ class RandomWiresTest {
     void run() throws InterruptedException {
       List<Reader> readers = Stream.generate(this::connect).limit(READERS).toList();
       for (int i = 0; i < 1500; i++) step(readers.get(random.nextInt(READERS)));
+      buffer.sendBurst();
       readers.forEach(reader -> reader.socket.allow(Integer.MAX_VALUE));
       do {
         disk.work();
@@ -93,7 +99,10 @@ class RandomWiresTest {
     }
 
     private void step(Reader reader) throws InterruptedException {
-      switch (random.nextInt(8)) {
+      int kind = random.nextInt(inBursts ? 16 : 8);
+      // Only turns and interjections come between a burst's first write and its end.
+      if (kind >= 2 && kind <= 6) buffer.sendBurst();
+      switch (kind) {
         case 0, 1 -> {
           for (int i = random.nextInt(4); i >= 0 && !reader.isWaiting; i--) takeTurn(reader);
         }
@@ -101,9 +110,14 @@ class RandomWiresTest {
         case 4 -> reader.socket.poll();
         case 5 -> disk.work();
         case 6 -> disk.passOnAnswer();
-        default -> {
+        case 7 -> {
           if (random.nextInt(200) == 0) reader.leave();
           else if (random.nextInt(4) == 0) interject(reader);
+        }
+        default -> {
+          if (reader.isWaiting) return;
+          reader.putFrame(bytes(anyUpTo(2048)));
+          reader.flushSoon();
         }
       }
     }
@@ -114,7 +128,8 @@ class RandomWiresTest {
         if (!reader.wire.hasRoomFor(data)) break;
         reader.putFrame(data);
       }
-      reader.flush();
+      if (inBursts) reader.flushSoon();
+      else reader.flush();
     }
 
     /** As a refusal or a goodbye is written, whether there is room or not. */
@@ -171,6 +186,10 @@ class RandomWiresTest {
 
     void flush() {
       if (!wire.flush()) isWaiting = true;
+    }
+
+    void flushSoon() {
+      if (!wire.flushSoon()) isWaiting = true;
     }
 
     void leave() {
