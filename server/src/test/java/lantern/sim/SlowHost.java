@@ -13,10 +13,12 @@ public final class SlowHost {
 
   private final Machine machine;
   private final LongSupplier waitNanos;
+  private final boolean isOwnDoing;
   private Runnable speedUpWorkers = () -> {};
   private boolean isOver;
 
-  private SlowHost(Machine machine, LongSupplier waitNanos) {
+  private SlowHost(Machine machine, LongSupplier waitNanos, boolean isOwnDoing) {
+    this.isOwnDoing = isOwnDoing;
     this.machine = machine;
     this.waitNanos = waitNanos;
   }
@@ -28,9 +30,17 @@ public final class SlowHost {
 
   /** The same, with a wait that may change. */
   public static Runnable begin(Machine machine, LongSupplier waitNanos) {
-    var host = new SlowHost(machine, waitNanos);
-    host.deschedule();
-    return () -> host.isOver = true;
+    return new SlowHost(machine, waitNanos, false).begin();
+  }
+
+  /** The same waits, but the other work is the process's own: its duties, or its compiler. */
+  public static Runnable busy(Machine machine, LongSupplier waitNanos) {
+    return new SlowHost(machine, waitNanos, true).begin();
+  }
+
+  private Runnable begin() {
+    deschedule();
+    return () -> isOver = true;
   }
 
   private void deschedule() {
@@ -40,6 +50,7 @@ public final class SlowHost {
     long mostNanos = waitNanos.getAsLong();
     speedUpWorkers = machine.slowThreads(mostNanos);
     long offNanos = machine.world.random.nextLong(mostNanos / 2, mostNanos);
+    if (isOwnDoing) machine.use.otherThreadsNanos += offNanos + offNanos / OFF_FOR_EACH_ON;
     if (machine.process instanceof Instance process) {
       process.pause();
       time.after(offNanos, process::resume);

@@ -77,6 +77,9 @@ final class HttpConnection extends Client implements Publishes.Asker {
   /** One TLS record. No budget counts the bytes that move to another thread. */
   private static final int MOVED_MAX_BYTES = 16 * 1024;
 
+  /** A replica that is slow ends a connection once it is this old. */
+  private static final long MOVES_AFTER_NANOS = SECONDS.toNanos(1);
+
   /** What is being read now. */
   private sealed interface Reading {
     record Head() implements Reading {}
@@ -190,6 +193,11 @@ final class HttpConnection extends Client implements Publishes.Asker {
     return replies.size() > (reading instanceof Reading.Publish ? 1 : 0);
   }
 
+  /** A publisher that can only come back here then pays for few handshakes. */
+  private boolean isToMove() {
+    return shard.admission.dismissals.get().publishersToo() && heardNanos - openedNanos > MOVES_AFTER_NANOS;
+  }
+
   private void end() {
     if (isInputOver) wire.channel().close();
     else hangUp();
@@ -299,7 +307,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     Exchange exchange = replies.add();
     exchange.forPage = origin != null && welcome;
     exchange.withoutBody = request.method().equals(HttpMethod.HEAD);
-    exchange.last = shard.admission.isStopping() || !isReusable(request);
+    exchange.last = shard.admission.isStopping() || isToMove() || !isReusable(request);
     reading = exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
       if (objection.isPresent()) throw new Refusal(ErrorCode.FORBIDDEN, objection.get());

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import lantern.base.access.Verdict;
+import lantern.edge.delivery.Delivery;
 import lantern.edge.delivery.Session;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.protocol.Refusal;
@@ -18,16 +19,19 @@ import lantern.edge.port.protocol.TopicNames;
 
 /** One shard's subscribers, and what ends them from our side: tokens, drains and falling behind. */
 final class Subscribers {
-  private static final int DISMISS_ONE_IN = 6;
-
   private final Set<Subscriber> members = new HashSet<>();
   private final ClientAdmission admission;
+  private final int shards;
   private final InstantSource wallClock;
 
   /** No member's token runs out before this. */
   private long nextExpiryMillis = Long.MAX_VALUE;
 
-  Subscribers(ClientAdmission admission, InstantSource wallClock) {
+  /** The part of a dismissal that the last tick left over. */
+  private double owed;
+
+  Subscribers(ClientAdmission admission, int shards, InstantSource wallClock) {
+    this.shards = shards;
     this.admission = admission;
     this.wallClock = wallClock;
   }
@@ -73,20 +77,19 @@ final class Subscribers {
     }
   }
 
-  /**
-   * Sends away that many, but only a part at a time, since the rest may then be served in time. A
-   * fenced process sends them all.
-   */
-  void dismissSome(long atMost) {
+  /** Sends away this shard's part of those who are to go in one tick. If fenced, it sends all. */
+  void dismissSome() {
     if (admission.isFenced.getAsBoolean())
       dismiss(members.stream(), members.size(), ClientAdmission.Reason.NOT_READY);
-    long count = Math.min(atMost, Math.ceilDiv(members.size(), DISMISS_ONE_IN));
-    dismiss(members.stream(), count, ClientAdmission.Reason.BEHIND);
-  }
-
-  /** Sends away that many of those who have said that they can move. */
-  void move(long count) {
-    dismiss(members.stream().filter(Subscriber::isMovable), count, ClientAdmission.Reason.UNEVEN);
+    var asked = admission.dismissals.get();
+    owed = owed % 1 + asked.viewersPerSecond() * (Delivery.TICK.toNanos() / 1e9) / shards;
+    if (owed < 1) return;
+    if (asked.onlyMovable()) {
+      var movable = members.stream().filter(Subscriber::isMovable);
+      dismiss(movable, (long) owed, ClientAdmission.Reason.UNEVEN);
+    } else {
+      dismiss(members.stream(), (long) owed, ClientAdmission.Reason.BEHIND);
+    }
   }
 
   private void dismiss(Stream<Subscriber> among, long count, ClientAdmission.Reason reason) {

@@ -28,15 +28,8 @@ final class Evidence {
    * have had time to say that they paused too, which raises the limit.
    */
   void note(long excessNanos, long nowNanos) {
-    note(excessNanos, 1, nowNanos);
-  }
-
-  /**
-   * @param haste so many times the clear excess is proof that many times sooner
-   */
-  void note(long excessNanos, int haste, long nowNanos) {
     weight = Math.clamp(weight + pace * (nowNanos - notedAtNanos) / provenInNanos, 0, 1);
-    pace = Math.clamp((double) excessNanos / clearExcessNanos, -1, haste);
+    pace = Math.clamp((double) excessNanos / clearExcessNanos, -1, 1);
     notedAtNanos = nowNanos;
   }
 

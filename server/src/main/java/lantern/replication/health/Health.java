@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import lantern.base.admission.Dismissals;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -48,10 +49,7 @@ public final class Health implements Endpoint {
 
   private static final long COUNT_VIEWERS_NANOS = MILLISECONDS.toNanos(5000);
 
-  /** How many more viewers a well neighbour can take in each second, and hardly notice. */
-  private static final int ARRIVALS_PER_SECOND = 500;
-
-  private record SentBeat(Link link, Attention attention) {}
+  private record SentBeat(Link link, Attention attention, boolean isDistrusted) {}
 
   private final ReplicaId self;
   private final Mesh control;
@@ -69,7 +67,10 @@ public final class Health implements Endpoint {
   private final Chokes chokes;
   private final Pauses pauses;
   private final Vitals vitals;
+  private final ProcessorWatch processors;
+  private final Absences absences = new Absences();
   private final HostJudge judge;
+  private final Shedding shedding;
   private final Placement placement;
   private final Map<ReplicaId, SentBeat> toldOn = new HashMap<>();
   private HealthBeat told = HealthBeat.UNHEARD;
@@ -80,16 +81,17 @@ public final class Health implements Endpoint {
   private LongSupplier viewerCount = () -> 0;
   private int viewers;
   private long countAtNanos = Long.MIN_VALUE;
-  private volatile OptionalLong meanViewers = OptionalLong.empty();
+  private boolean isOvertaken;
+  private Dismissals dismissals = Dismissals.NONE;
   private Usual usual;
-  private int arrivalsPerSecond;
+  private long spareNanos;
   private long version;
   private long tickAtNanos;
   private long beatAtNanos;
   private long toldAtNanos;
 
   public Health(
-      ReplicaId self, Topology topology, List<Lane> lanes, Network network, long nowNanos) {
+      ReplicaId self, Topology topology, List<Lane> lanes, Network network, ProcessorUse use, long nowNanos) {
     this.self = self;
     var ids = topology.neighbours(self);
     neighbours = new Neighbours(self, ids);
@@ -112,7 +114,9 @@ public final class Health implements Endpoint {
     vitals =
         new Vitals(
             homeLanes, lanes, topology.columns(topology.regionOf(self)).size() > 1, nowNanos);
+    processors = new ProcessorWatch(use, nowNanos);
     judge = new HostJudge(nowNanos);
+    shedding = new Shedding(nowNanos);
     placement = new Placement(self, neighbours, chokes, nowNanos);
     usual = neighbours.usual();
     tickAtNanos = nowNanos;
@@ -127,6 +131,7 @@ public final class Health implements Endpoint {
     detector.list(ids, nowNanos);
     vitals.relist();
     neighbours.list(ids);
+    absences.list(ids);
     chokes.setNeighbours(ids.size());
   }
 
@@ -189,12 +194,9 @@ public final class Health implements Endpoint {
     viewerCount = count;
   }
 
-  /**
-   * The region's viewers for each replica, up to 5 s ago. Empty unless every replica is heard,
-   * serving and well. Any thread may ask.
-   */
-  public OptionalLong meanViewers() {
-    return meanViewers;
+  /** Whether a lane has stopped here for want of room, and goes on at a neighbour. */
+  public void setOvertaken(boolean isOvertaken) {
+    this.isOvertaken = isOvertaken;
   }
 
   public void setLanesLed(int lanes) {
@@ -224,9 +226,8 @@ public final class Health implements Endpoint {
     return isUnready ? Stall.BEHIND : Stall.NONE;
   }
 
-  /** How many viewers it should send away in each second, because it cannot keep up. */
-  public int dismissalsPerSecond() {
-    return isUnready && judge.isLagging() ? arrivalsPerSecond : 0;
+  public Dismissals dismissals() {
+    return dismissals;
   }
 
   /** Asks that neighbour for the fast beat. Call it again at least once a second. */
@@ -316,8 +317,9 @@ public final class Health implements Endpoint {
 
   @Override
   public void receive(Link link, WireReader message, long nowNanos) {
-    neighbours.said(link.peer(), HealthBeat.read(message));
-    var theirs = message.hasMore() ? message.choice(Attention.values()) : Attention.ALERT;
+    var said = HealthBeat.read(message);
+    neighbours.said(link.peer(), said.beat(), said.isDistrusted());
+    var theirs = said.attention();
     boolean hasRested = detector.theirs(link.peer()) == Attention.RESTING;
     if (hasRested && theirs != Attention.RESTING) link.ping(nowNanos);
     detector.noteTheirs(link.peer(), theirs);
@@ -341,6 +343,8 @@ public final class Health implements Endpoint {
     if (!isServing || !isLarge()) beAlert(nowNanos);
     listen(nowNanos);
     vitals.tick(nowNanos);
+    processors.tick(tickAtNanos, nowNanos);
+    if (isBeat) processors.measure(nowNanos);
     if (isBeat || !vitals.isCalm()) judge(nowNanos);
     for (var id : neighbours.ids()) speak(id, isBeat, nowNanos);
     tickAtNanos = nextMultiple(TICK_NANOS, nowNanos);
@@ -363,7 +367,7 @@ public final class Health implements Endpoint {
       long silenceNanos = unexcusedNanos(id, nowNanos);
       if (silenceNanos > LATE_NANOS && neighbours.isHeard(id) && detector.isNeeded(id, nowNanos))
         beAlert(nowNanos);
-      if (neighbours.setHeard(id, silenceNanos <= SILENT_NANOS + graceNanos)) version++;
+      setHeard(id, silenceNanos <= SILENT_NANOS + graceNanos, nowNanos);
       var link =
           silenceNanos <= SILENT_NANOS && detector.isWatched(id) ? heartbeats.link(id) : null;
       chokes.note(id, link == null ? 0 : link.behindNanos(), TICK_NANOS, nowNanos);
@@ -371,45 +375,71 @@ public final class Health implements Endpoint {
       if (silenceNanos > OVERDUE_NANOS + graceNanos) overdue++;
       else prompt++;
     }
+    if (!neighbours.areMostHeard()) absences.excuseTheAbsent();
     boolean isOutnumbered = overdue > prompt + 1;
     if (isOutnumbered != mayBeSplit) version++;
     mayBeSplit = isOutnumbered;
   }
 
+  private void setHeard(ReplicaId id, boolean isHeard, long nowNanos) {
+    boolean gaveNotice = neighbours.isAway(id);
+    if (!neighbours.setHeard(id, isHeard)) return;
+    version++;
+    if (isHeard) absences.noteReturn(id, nowNanos);
+    else if (!gaveNotice) absences.noteFall(id, nowNanos);
+  }
+
   private void judge(long nowNanos) {
     vitals.measureLags(nowNanos);
-    var own = vitals.own(isServing, placement.duties());
+    var allotment = processors.allotment();
+    var own = vitals.own(isServing, allotment);
     // Its own pauses may outlast its connections, and that makes it no better a host.
     if (!judge.isBehind() || !pauses.isBusy() || neighbours.areMostHeard()) {
       usual = neighbours.usual();
-      arrivalsPerSecond =
-          ARRIVALS_PER_SECOND * neighbours.takingViewers() / (1 + neighbours.behind());
+      spareNanos = neighbours.shareOfSpareNanos();
     }
-    judge.setLeadsForMany(isLarge() && placement.lanesLed() > 0, nowNanos);
     judge.judge(own, usual, nowNanos);
     isUnready = judge.isKnownBehind(nowNanos) && neighbours.canSpareThisReplica();
     placement.tick(nowNanos);
     boolean hasHeir = neighbours.isAnyWell() || (vitals.isDiskHung() && neighbours.isAnyHeard());
-    show(hasHeir ? judge.cause() : Stall.NONE, own.waits(), usual.median());
-    if (nowNanos >= countAtNanos) {
-      countAtNanos = nowNanos + COUNT_VIEWERS_NANOS;
-      viewers = Math.clamp(viewerCount.getAsLong(), 0, Integer.MAX_VALUE - 1);
-    }
-    meanViewers = state() == State.WELL ? neighbours.meanViewers(viewers) : OptionalLong.empty();
-    writeHeartbeat(nowNanos);
+    show(hasHeir ? cause() : Stall.NONE, own);
+    shed(nowNanos);
+    writeHeartbeat(allotment, nowNanos);
   }
 
-  private void show(Stall cause, Waits own, Waits usual) {
+  private Stall cause() {
+    if (judge.cause() != Stall.NONE) return judge.cause();
+    return neighbours.mostDistrust() ? Stall.UNSTEADY : Stall.NONE;
+  }
+
+  private void shed(long nowNanos) {
+    long count = viewerCount.getAsLong();
+    if (nowNanos >= countAtNanos) {
+      countAtNanos = nowNanos + COUNT_VIEWERS_NANOS;
+      viewers = Math.clamp(count, 0, Integer.MAX_VALUE - 1);
+    }
+    var mean = state() == State.WELL ? neighbours.meanViewers(viewers) : OptionalLong.empty();
+    var trouble =
+        new Shedding.Trouble(
+            isUnready ? judge.lateNanos() : 0,
+            isOvertaken,
+            isUnready || (isSick() && judge.isSlow(nowNanos)));
+    dismissals =
+        shedding.decide(trouble, count, mean, neighbours.ids().size() + 1, spareNanos, nowNanos);
+  }
+
+  private void show(Stall cause, HostJudge.OwnFigures own) {
     if (cause == shownSickness) return;
     if (cause == Stall.NONE) {
       LOG.log(System.Logger.Level.INFO, "taking duties again, one at a time");
     } else if (shownSickness == Stall.NONE) {
       LOG.log(
           System.Logger.Level.WARNING,
-          "sick: {0}. Here: {1}. Usual: {2}",
+          "sick: {0}. Its host withholds {1}% of its time. Here: {2}. Usual: {3}",
           cause.advice(),
-          own,
-          usual);
+          own.withheldNanos() / MILLISECONDS.toNanos(10),
+          own.waits(),
+          usual.median());
     }
     shownSickness = cause;
     version++;
@@ -444,16 +474,16 @@ public final class Health implements Endpoint {
     return least;
   }
 
-  private void writeHeartbeat(long nowNanos) {
+  private void writeHeartbeat(Allotment allotment, long nowNanos) {
     var own =
         new HealthBeat(
             pauses.isBusy(),
             state(),
             placement.duties(),
-            judge.sickAtNanos(),
             vitals.toTell(),
             vitals.diskStillNanos(),
-            new HealthBeat.Load(placement.lanesLed(), viewers));
+            new HealthBeat.Load(placement.lanesLed(), viewers),
+            allotment);
     // Among many, small news comes just in time to serve as the slow beat.
     long smallNewsNanos = isLarge() ? REST_NANOS - 2 * BEAT_NANOS : REST_NANOS / 2;
     if (own.isNewsAfter(told, nowNanos - toldAtNanos >= smallNewsNanos)) {
@@ -467,9 +497,9 @@ public final class Health implements Endpoint {
     var attention = detector.attend(id, unexcusedNanos(id, nowNanos) > LATE_NANOS, nowNanos);
     var link = heartbeats.link(id);
     if (link == null) return;
-    var sent = new SentBeat(link, attention);
+    var sent = new SentBeat(link, attention, absences.isDistrusted(id, nowNanos));
     if (!sent.equals(toldOn.put(id, sent))) {
-      link.send(told.encode(attention), nowNanos);
+      link.send(told.encode(attention, sent.isDistrusted), nowNanos);
     } else if (isBeat
         && attentionOf(id) != Attention.RESTING
         && leastOfLinks(id, it -> it.idleNanos(nowNanos)) >= JUST_SENT_NANOS) {
@@ -480,6 +510,6 @@ public final class Health implements Endpoint {
   private State state() {
     if (!isServing) return State.AWAY;
     if (judge.isBehind()) return State.BEHIND;
-    return judge.cause() == Stall.NONE ? State.WELL : State.SICK;
+    return cause() == Stall.NONE ? State.WELL : State.SICK;
   }
 }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isBusy its turns come late, so its silence proves less
  * @param duties how many lanes it leads or pulls
- * @param sickAtNanos its wait for a processor when it fell sick; 0 while it is well
  * @param diskStillNanos its disk has had work and ended none of it for no longer than this
  * @param load null from release 0.5.0, which does not say
  */
@@ -21,12 +20,12 @@ record HealthBeat(
     boolean isBusy,
     State state,
     int duties,
-    long sickAtNanos,
     Waits waits,
     long diskStillNanos,
-    @Nullable Load load) {
+    @Nullable Load load,
+    Allotment allotment) {
   static final HealthBeat UNHEARD =
-      new HealthBeat(false, State.AWAY, 0, 0, Waits.NONE, Waits.UNKNOWN, null);
+      new HealthBeat(false, State.AWAY, 0, Waits.NONE, Waits.UNKNOWN, null, Allotment.UNTOLD);
 
   // Each heartbeat is a packet to every neighbour, so only a large change is told at once.
   private static final Waits.Tolerance LARGE =
@@ -52,26 +51,40 @@ record HealthBeat(
    */
   record Load(int lanesLed, int viewers) {}
 
-  static HealthBeat read(WireReader in) {
+  /**
+   * A beat as one neighbour gets it.
+   *
+   * @param attention what the sender asks of that neighbour
+   * @param isDistrusted the sender has seen that neighbour fall silent {@linkplain Absences often}
+   */
+  record Addressed(HealthBeat beat, Attention attention, boolean isDistrusted) {}
+
+  /** Each release has added to the end. The two unused figures were those of earlier ones. */
+  static Addressed read(WireReader in) {
     boolean isBusy = in.flag();
-    in.count(); // Unused, but 0.5.0 has a figure here.
-    return new HealthBeat(
-        isBusy,
-        in.choice(State.values()),
-        in.below(Integer.MAX_VALUE),
-        Waits.readFigure(in),
-        Waits.read(in),
-        Waits.readFigure(in),
-        in.hasMore() ? new Load(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE)) : null);
+    in.count();
+    var state = in.choice(State.values());
+    int duties = in.below(Integer.MAX_VALUE);
+    in.count();
+    var waits = Waits.read(in);
+    long diskStillNanos = Waits.readFigure(in);
+    var load =
+        in.hasMore() ? new Load(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE)) : null;
+    var attention = in.hasMore() ? in.choice(Attention.values()) : Attention.ALERT;
+    var allotment = in.hasMore() ? Allotment.read(in) : Allotment.UNTOLD;
+    return new Addressed(
+        new HealthBeat(isBusy, state, duties, waits, diskStillNanos, load, allotment),
+        attention,
+        in.hasMore() && in.flag());
   }
 
-  /** What the sender asks of this one neighbour follows the beat. */
-  byte[] encode(Attention attention) {
+  byte[] encode(Attention attention, boolean isDistrusted) {
     var out = new WireWriter().flag(isBusy).number(0).choice(state).number(duties);
-    waits.write(out.number(sickAtNanos));
+    waits.write(out.number(0));
     out.number(diskStillNanos);
-    if (load != null) out.number(load.lanesLed).number(load.viewers).choice(attention);
-    return out.toBytes();
+    if (load == null) return out.toBytes();
+    allotment.write(out.number(load.lanesLed).number(load.viewers).choice(attention));
+    return out.flag(isDistrusted).toBytes();
   }
 
   /**
@@ -82,7 +95,7 @@ record HealthBeat(
         || state != told.state
         || duties != told.duties
         || !Objects.equals(load, told.load)
-        || sickAtNanos != told.sickAtNanos
+        || !allotment.isNear(told.allotment, isSmallDue ? SMALL : LARGE)
         || diskStillNanos != told.diskStillNanos
         || !waits.isNear(told.waits, isSmallDue ? SMALL : LARGE);
   }

@@ -13,7 +13,7 @@ import java.util.Map;
 final class LagEvidence {
   private static final Limit LAG = new Limit(2, MILLISECONDS.toNanos(150));
 
-  /** Among strained neighbours any replica's lanes may be late for a while, sick or not. */
+  /** Among strained or starved neighbours, any replica's lanes may be late for a while. */
   private static final Limit LAG_AMONG_STRAINED = new Limit(4, MILLISECONDS.toNanos(2000));
 
   /** The usual lag is mostly distance, and a starved host's viewers need not wait twice that. */
@@ -21,9 +21,6 @@ final class LagEvidence {
 
   /** Time enough to catch up after a pause, or after a split has healed. */
   private static final long PROVEN_IN_NANOS = MILLISECONDS.toNanos(2000);
-
-  /** A starved host that loses ground will not catch up, so its proof is this much quicker. */
-  private static final int STARVED_HASTE = 4;
 
   /** A lag over this is a backlog. Work on one may also stand still for this long. */
   private static final long BACKLOG_NANOS = SECONDS.toNanos(1);
@@ -37,8 +34,8 @@ final class LagEvidence {
   /** By the key of a lag, how much may be left by now of a backlog that was shared. */
   private final Map<String, Long> sharedNanos = new HashMap<>();
 
-  private final WaitMeter recentExcess = new WaitMeter();
-  private boolean isOverLimit;
+  private long excessNanos;
+  private boolean isStarvedAndLate;
   private boolean isExcused;
   private long notedAtNanos;
 
@@ -58,64 +55,61 @@ final class LagEvidence {
       boolean isStarved,
       long nowNanos) {
     var own = reading.waits();
-    var lanesLimit = usual.isStrained() && !wasBehind ? LAG_AMONG_STRAINED : LAG;
+    boolean isUsuallyLive = usual.median().lagNanos(Waits.VIEWERS) < BACKLOG_NANOS;
+    var viewersLimit = isStarved && isUsuallyLive ? LAG_WHILE_STARVED : LAG;
+    boolean mayBeHeldUp = usual.isStrained() || (usual.isAnyStarved() && !isStarved);
+    var lanesLimit = mayBeHeldUp && !wasBehind ? LAG_AMONG_STRAINED : LAG;
     long lanesNanos = -LAG.marginNanos();
     long viewersNanos = lanesNanos;
     isExcused = reading.gainsOn().stream().anyMatch(home -> sharedNanos.getOrDefault(home, 0L) > 0);
     sharedNanos.keySet().retainAll(own.lagNanos().keySet());
     for (String key : own.lagNanos().keySet()) {
-      if (key.equals(Waits.VIEWERS)) viewersNanos = excessNanos(key, own, usual, LAG, nowNanos);
+      if (key.equals(Waits.VIEWERS))
+        viewersNanos = excessNanos(key, own, usual, viewersLimit, nowNanos);
       else lanesNanos = Math.max(lanesNanos, excessNanos(key, own, usual, lanesLimit, nowNanos));
     }
-    long usualNanos = usual.median().lagNanos(Waits.VIEWERS);
-    if (isStarved
-        && usualNanos < BACKLOG_NANOS
-        && sharedNanos.getOrDefault(Waits.VIEWERS, 0L) == 0
-        && own.lagNanos().get(Waits.VIEWERS) instanceof Long nanos)
-      viewersNanos = Math.max(viewersNanos, LAG_WHILE_STARVED.excessNanos(nanos, usualNanos));
-    long worstNanos = Math.max(0, Math.max(lanesNanos, viewersNanos));
-    isOverLimit = worstNanos > 0;
-    int haste = isStarved && worstNanos > recentExcess.nanos() ? STARVED_HASTE : 1;
-    lanes.note(lanesNanos, haste, nowNanos);
-    viewers.note(viewersNanos, haste, nowNanos);
-    recentExcess.note(worstNanos, nowNanos - notedAtNanos);
+    excessNanos = Math.max(0, Math.max(lanesNanos, viewersNanos));
+    isStarvedAndLate = isStarved && excessNanos > 0;
+    lanes.note(lanesNanos, nowNanos);
+    viewers.note(viewersNanos, nowNanos);
     notedAtNanos = nowNanos;
   }
 
   private long excessNanos(String key, Waits own, Usual usual, Limit limit, long nowNanos) {
     long ownNanos = own.lagNanos(key);
     long usualNanos = usual.median().lagNanos(key);
-    long excessNanos = limit.excessNanos(ownNanos, usualNanos);
+    long overNanos = limit.excessNanos(ownNanos, usualNanos);
     long leftNanos = sharedNanos.getOrDefault(key, 0L) - (nowNanos - notedAtNanos) / GAIN_ONE_IN;
     boolean isShared =
-        excessNanos <= 0
+        overNanos <= 0
             && Math.min(ownNanos, usualNanos) > BACKLOG_NANOS
             && usualNanos < Waits.UNKNOWN;
     leftNanos = isShared ? ownNanos : Math.clamp(leftNanos, 0, ownNanos);
     sharedNanos.put(key, leftNanos);
-    if (excessNanos <= 0 || leftNanos == 0) return excessNanos;
+    if (overNanos <= 0 || leftNanos == 0) return overNanos;
     isExcused = true;
-    return Math.min(excessNanos, ownNanos - leftNanos - BACKLOG_NANOS);
+    return Math.min(overNanos, ownNanos - leftNanos - BACKLOG_NANOS);
   }
 
-  boolean areLanesBehind() {
-    return lanes.isProof();
-  }
-
-  boolean areViewersBehind() {
-    return viewers.isProof();
+  /**
+   * A starved host will not catch up, so it needs no further proof. On a well one, viewers that lag
+   * are a hot topic's, and would lag on any other too.
+   */
+  boolean isProof(boolean isSick) {
+    return isStarvedAndLate || lanes.isProof() || (isSick && viewers.isProof());
   }
 
   boolean isGone() {
-    return lanes.isGone() && viewers.isGone() && !isOverLimit;
+    return lanes.isGone() && viewers.isGone() && excessNanos == 0;
   }
 
-  boolean isOverLimit() {
-    return isOverLimit;
+  /** How far its worst lag is over the limit at this moment. */
+  long excessNanos() {
+    return excessNanos;
   }
 
   /** It gains on a backlog that its neighbours had too, and trails them in nothing else. */
   boolean isCatchingUp() {
-    return isExcused && !isOverLimit;
+    return isExcused && excessNanos == 0;
   }
 }

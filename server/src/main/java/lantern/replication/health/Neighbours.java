@@ -1,11 +1,15 @@
 package lantern.replication.health;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.health.HealthBeat.State;
@@ -16,10 +20,14 @@ final class Neighbours {
   /** One replica in this many may be unready for being behind. */
   private static final int SPARE_ONE_IN = 4;
 
+  /** One thread takes most of an arrival, however many processors a neighbour has. */
+  private static final long MOST_SPARE_NANOS = SECONDS.toNanos(1);
+
   private final ReplicaId self;
   private List<ReplicaId> ids;
   private final Map<ReplicaId, HealthBeat> said = new HashMap<>();
   private final Map<ReplicaId, HealthBeat> heard = new LinkedHashMap<>();
+  private final Set<ReplicaId> distrusting = new HashSet<>();
   private int busy;
   private long changes;
 
@@ -34,6 +42,7 @@ final class Neighbours {
   void list(List<ReplicaId> listed) {
     ids = listed;
     said.keySet().retainAll(listed);
+    distrusting.retainAll(listed);
     heard.keySet().retainAll(listed);
     changed();
   }
@@ -42,7 +51,9 @@ final class Neighbours {
     return ids;
   }
 
-  void said(ReplicaId id, HealthBeat heartbeat) {
+  void said(ReplicaId id, HealthBeat heartbeat, boolean isDistrusted) {
+    if (isDistrusted) distrusting.add(id);
+    else distrusting.remove(id);
     var before = said.put(id, heartbeat);
     if (before == null
         || before.duties() != heartbeat.duties()
@@ -79,6 +90,11 @@ final class Neighbours {
 
   boolean isAway(ReplicaId id) {
     return heard.get(id) instanceof HealthBeat it && it.state() == State.AWAY;
+  }
+
+  /** Most of them have seen this replica fall silent too often. */
+  boolean mostDistrust() {
+    return 2 * distrusting.size() > ids.size();
   }
 
   boolean mostAreBusy() {
@@ -124,12 +140,18 @@ final class Neighbours {
     return heard.getOrDefault(id, HealthBeat.UNHEARD).diskStillNanos();
   }
 
-  int takingViewers() {
-    return count(it -> it.state() == State.WELL || it.state() == State.SICK);
+  long withheldNanos(ReplicaId id) {
+    return said.getOrDefault(id, HealthBeat.UNHEARD).allotment().withheldNanos();
   }
 
-  int behind() {
-    return count(it -> it.state() == State.BEHIND);
+  /** The processor time of those who take viewers, shared with all who may be sending some. */
+  long shareOfSpareNanos() {
+    long spareNanos =
+        heard.values().stream()
+            .filter(it -> it.state() == State.WELL || it.state() == State.SICK)
+            .mapToLong(it -> Math.min(it.allotment().spareNanos(), MOST_SPARE_NANOS))
+            .sum();
+    return spareNanos / (1 + count(it -> it.state() == State.BEHIND));
   }
 
   /** Of those who are behind, the lowest ids may be unready: a quarter of the region, or one. */

@@ -64,7 +64,9 @@ public final class Placement {
    */
   public Optional<ReplicaId> heir(List<ReplicaId> able, long nowNanos) {
     return able.stream()
-        .min(Comparator.comparing(id -> chokes.isPassedOver(id, nowNanos) || !isQuick(id)));
+        .min(
+            Comparator.comparing(this::mayBeStarved)
+                .thenComparing(id -> chokes.isPassedOver(id, nowNanos) || !isQuick(id)));
   }
 
   /**
@@ -77,7 +79,7 @@ public final class Placement {
     if (duties() < 2) return Optional.empty();
     var lighter =
         order.stream()
-            .filter(id -> isAble.test(id) && !chokes.isPassedOver(id, nowNanos))
+            .filter(id -> isAble.test(id) && !chokes.isPassedOver(id, nowNanos) && !mayBeStarved(id))
             .filter(id -> neighbours.lanesLed(id).orElse(0) < lanesLed)
             .toList();
     var preferred = order.subList(0, order.indexOf(self));
@@ -122,6 +124,11 @@ public final class Placement {
 
   private boolean evensDuties(ReplicaId taker) {
     return duties() > duties(taker) + 1;
+  }
+
+  /** Hosts are often starved together, and that one may be a moment from its own proof. */
+  private boolean mayBeStarved(ReplicaId neighbour) {
+    return neighbours.withheldNanos(neighbour) > neighbours.usual().starvedAboveNanos() / 2;
   }
 
   /** Its work waits no longer than is usual. */

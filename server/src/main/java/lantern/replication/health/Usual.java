@@ -14,11 +14,12 @@ import lantern.replication.health.HealthBeat.State;
  * or had until they fell sick.
  *
  * @param median of two middle figures the worse, so a replica that is worse still is in a minority
- * @param tailNanos the wait for a processor that a quarter of them reach, and at least two. The
- *     sick count with the wait that made them so, or each would lower the bar for the next.
+ * @param starvedAboveNanos a host that withholds more is starved, and a quarter of the neighbours
+ *     are on far better ones
+ * @param isAnyStarved some neighbour may be holding up what comes through it
  * @param isStrained most of them wait so long that they have little room for another's work
  */
-record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
+record Usual(Waits median, long starvedAboveNanos, boolean isAnyStarved, boolean isStrained) {
   private static final long STRAINED_NANOS = MILLISECONDS.toNanos(10);
 
   /**
@@ -37,16 +38,16 @@ record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
       }
     }
     int middle = peers.size() / 2;
-    int tail = Math.max(0, peers.size() - Math.max(2, (peers.size() + 1) / 4));
+    long betterNanos = ranked(serving, it -> it.allotment().withheldNanos(), serving.size() / 4);
     ToLongFunction<HealthBeat> processor = it -> it.waits().processorNanos();
     return new Usual(
         new Waits(
             ranked(peers, processor, middle),
             ranked(peers, it -> it.waits().diskNanos(), middle),
             lagNanos),
-        ranked(peers, it -> Math.max(processor.applyAsLong(it), it.sickAtNanos()), tail),
-        !peers.isEmpty() && ranked(peers, processor, (peers.size() - 1) / 2) > STRAINED_NANOS,
-        ranked(peers, HealthBeat::duties, middle));
+        Math.max(Allotment.STARVED_NANOS, betterNanos / 2 * 5),
+        serving.stream().anyMatch(it -> it.allotment().isStarved()),
+        !peers.isEmpty() && ranked(peers, processor, (peers.size() - 1) / 2) > STRAINED_NANOS);
   }
 
   /** What a whole column lacks, no other replica could serve. So it is held only against itself. */
@@ -55,15 +56,6 @@ record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
     if (!Waits.isColumnKey(key)) return ranked(serving, lag, neighbours / 2);
     var column = serving.stream().filter(it -> it.waits().lagNanos().containsKey(key)).toList();
     return ranked(column, lag, column.size() / 2);
-  }
-
-  boolean areSomeStrained() {
-    return tailNanos > STRAINED_NANOS;
-  }
-
-  /** The wait for a processor that a replica's own is held against. */
-  long barNanos() {
-    return Math.max(median.processorNanos(), tailNanos);
   }
 
   /** The figure that so many are smaller than. */

@@ -42,10 +42,6 @@ final class Vitals {
   private WorkerWatch workerWatch;
   private DiskWatch diskWatch;
   private final WaitMeter processor = new WaitMeter();
-
-  /** The same without long pauses, which say nothing of how the process runs once they end. */
-  private final WaitMeter running = new WaitMeter();
-
   private final WaitMeter disk = new WaitMeter();
   private final Map<String, WaitMeter> meanLags = new LinkedHashMap<>();
   private final Map<String, Long> lagNanos = new LinkedHashMap<>();
@@ -53,7 +49,6 @@ final class Vitals {
   private final Set<String> gainsOn = new HashSet<>();
   private Supplier<OptionalLong> viewers = OptionalLong::empty;
   private long turnedAtNanos;
-  private long wokeAtNanos;
   private long tickedAtNanos;
   private long lagsAtNanos;
   private long hungUntilNanos;
@@ -64,7 +59,6 @@ final class Vitals {
     this.lanes = lanes;
     this.homeLanes = homeLanes;
     this.turnedAtNanos = nowNanos;
-    this.wokeAtNanos = nowNanos;
     this.tickedAtNanos = nowNanos;
     this.lagsAtNanos = nowNanos;
     this.hungUntilNanos = nowNanos;
@@ -101,8 +95,6 @@ final class Vitals {
     if (isSampleDue) isSampleDue = !workerWatch.sample();
     long waitNanos = Math.max(lateNanos, workerWatch.waitNanos(gapNanos));
     processor.noteAge(waitNanos, gapNanos);
-    if (gapNanos == LONGEST_GAP_NANOS) wokeAtNanos = nowNanos;
-    else running.noteAge(Math.min(waitNanos, nowNanos - wokeAtNanos), gapNanos);
     turnedAtNanos = nowNanos;
   }
 
@@ -167,9 +159,10 @@ final class Vitals {
   }
 
   /** To judge this replica by. Its lags are the latest, so that a catch-up shows at once. */
-  HostJudge.OwnFigures own(boolean isServing, int duties) {
+  HostJudge.OwnFigures own(boolean isServing, Allotment allotment) {
     var waits = isServing ? new Waits(processor.nanos(), disk.nanos(), lagNanos) : Waits.NONE;
-    return new HostJudge.OwnFigures(waits, running.nanos(), gainsOn, duties, isDiskHung());
+    long withheldNanos = isServing ? allotment.withheldNanos() : 0;
+    return new HostJudge.OwnFigures(waits, withheldNanos, gainsOn, isDiskHung());
   }
 
   /** For the neighbours. A disk that hangs sets no standard for theirs. */

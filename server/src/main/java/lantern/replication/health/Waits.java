@@ -30,7 +30,7 @@ record Waits(long processorNanos, long diskNanos, Map<String, Long> lagNanos) {
    * @param percent of the smaller, besides the margin for each kind of figure
    */
   record Tolerance(int percent, long processorNanos, long diskNanos, long lagNanos) {
-    private boolean allows(long one, long other, long marginNanos) {
+    boolean allows(long one, long other, long marginNanos) {
       return Math.abs(one - other) <= Math.min(one, other) / 100 * percent + marginNanos;
     }
   }

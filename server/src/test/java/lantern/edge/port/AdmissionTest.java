@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import lantern.base.admission.Dismissals;
 import lantern.base.access.Grant;
 import lantern.base.config.HeapPlan;
 import lantern.base.topic.Topic;
@@ -286,13 +287,26 @@ class AdmissionTest {
   void aReplicaThatIsBehindSendsViewersAwayForAsLongAsItAsks() throws Exception {
     try (var port = new Port()) {
       var isBehind = new AtomicBoolean(true);
-      port.gateway.dismissSubscribersAt(() -> isBehind.get() ? 1 : 0);
+      port.gateway.dismissAsAsked(() -> new Dismissals(isBehind.get() ? 100 : 0, false, false));
       port.webSocket().expectClose(1013);
 
       isBehind.set(false);
       Caller viewer = port.viewer();
       port.topics.publish(Port.BOARD, 1);
       viewer.expectFrame("'seq':1");
+    }
+  }
+
+  @Test
+  void aSlowReplicaEndsAPublishersConnectionWithAnAnswerOnceItIsASecondOld() throws Exception {
+    try (var port = new Port()) {
+      Caller old = port.connect();
+      Thread.sleep(1100);
+      old.post(EVENT).expect(200, "'seq':1");
+
+      port.gateway.dismissAsAsked(() -> new Dismissals(0, false, true));
+
+      assertEquals("", old.post(EVENT).expect(200, "'seq':2").rest());
     }
   }
 

@@ -1,6 +1,5 @@
 package lantern.edge.port;
 
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -29,7 +28,6 @@ public final class PortRules {
   }
 
   private final Pressure pressure;
-  private final Spreading spreading = new Spreading();
 
   public PortRules(int processors, LongSupplier processCpuNanos, long nowNanos) {
     pressure = new Pressure(processors, processCpuNanos, nowNanos);
@@ -38,10 +36,5 @@ public final class PortRules {
   /** See {@link Pressure#lingerNanos}. */
   public long lingerNanos(long newWrites, long nowNanos) {
     return pressure.lingerNanos(newWrites, nowNanos);
-  }
-
-  /** See {@link Spreading#toSendAway}. */
-  public long toSpread(long viewers, OptionalLong mean, int replicas) {
-    return spreading.toSendAway(viewers, mean, replicas);
   }
 }

@@ -7,10 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.KnownBug;
+import lantern.base.admission.Dismissals;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReusedConnectionTest {
   private static final int VIEWERS = 30;
 
-  /** {@link Spreading} begins after ten calm seconds, and these viewers take five to close. */
+  /** These viewers take five seconds to close. */
   private static final int PATIENCE_SECONDS = 20;
 
   @ParameterizedTest
@@ -143,15 +142,12 @@ class ReusedConnectionTest {
         proxy.expectFrame("'type':'subscribed'");
       }
 
-      // A neighbour is down at the first review, and back with no viewers from the second.
-      var isBack = new AtomicBoolean();
-      port.gateway.spreadViewers(
-          () -> isBack.getAndSet(true) ? OptionalLong.of(VIEWERS / 2) : OptionalLong.empty());
+      port.gateway.dismissAsAsked(() -> new Dismissals(VIEWERS / 2, true, false));
 
       for (int i = 0; i < PATIENCE_SECONDS && port.gateway.viewers() == VIEWERS; i++) {
         Thread.sleep(1000);
       }
-      assertTrue(port.gateway.viewers() < VIEWERS, "with twice the mean, it sent no viewer away");
+      assertTrue(port.gateway.viewers() < VIEWERS, "asked to even out, it sent no viewer away");
     }
   }
 }

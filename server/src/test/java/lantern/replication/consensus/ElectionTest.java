@@ -34,6 +34,7 @@ import lantern.replication.consensus.RaftMessage.RequestVoteReply;
 import lantern.replication.fence.Fence;
 import lantern.replication.health.Health;
 import lantern.replication.history.Lineage;
+import lantern.sim.CountedUse;
 import org.junit.jupiter.api.Test;
 
 /** Orders of messages that TCP makes too rare for the simulator, played by hand to replica A. */
@@ -156,7 +157,7 @@ class ElectionTest {
     var home = new Region("lisbon");
     var topology =
         new Topology(new LinkedHashMap<>(Map.of(home, List.of(self, b.peer(), c.peer()))), 1);
-    var health = new Health(self, topology, List.of(), null, 0);
+    var health = new Health(self, topology, List.of(), null, new CountedUse(), 0);
     health.control().receive(b.link, new WireReader(new byte[1]), 0);
     health.control().receive(c.link, new WireReader(new byte[1]), 0);
     var emptyIndex =

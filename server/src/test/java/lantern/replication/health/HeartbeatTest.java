@@ -13,18 +13,31 @@ class HeartbeatTest {
 
   @Test
   void itComesBackWhole() {
-    var beat = beat(new HealthBeat.Load(2, 9000));
-    assertEquals(beat, HealthBeat.read(new WireReader(beat.encode(Attention.RESTING))));
+    var beat = beat(new HealthBeat.Load(2, 9000), new Allotment(11, 12));
+    assertEquals(
+        new HealthBeat.Addressed(beat, Attention.RESTING, true),
+        HealthBeat.read(new WireReader(beat.encode(Attention.RESTING, true))));
   }
 
   @Test
-  void soDoesThatOf050WhoseSecondFieldIsUnused() {
-    var out = new WireWriter().flag(true).number(1L << 29).choice(State.SICK).number(3);
+  void thatOf070SaysNothingOfItsProcessors() {
+    var out = new WireWriter().flag(true).number(0).choice(State.SICK).number(3);
     WAITS.write(out.number(40));
-    assertEquals(beat(null), HealthBeat.read(new WireReader(out.number(8).toBytes())));
+    out.number(8).number(2).number(9000).choice(Attention.WATCHING);
+    var beat = beat(new HealthBeat.Load(2, 9000), Allotment.UNTOLD);
+    assertEquals(
+        new HealthBeat.Addressed(beat, Attention.WATCHING, false),
+        HealthBeat.read(new WireReader(out.toBytes())));
   }
 
-  private static HealthBeat beat(HealthBeat.Load load) {
-    return new HealthBeat(true, State.SICK, 3, 40, WAITS, 8, load);
+  @Test
+  void thatOf050HasNoLoadEither() {
+    var out = new WireWriter().flag(true).number(1L << 29).choice(State.SICK).number(3);
+    WAITS.write(out.number(40));
+    assertEquals(beat(null, Allotment.UNTOLD), HealthBeat.read(new WireReader(out.number(8).toBytes())).beat());
+  }
+
+  private static HealthBeat beat(HealthBeat.Load load, Allotment allotment) {
+    return new HealthBeat(true, State.SICK, 3, WAITS, 8, load, allotment);
   }
 }

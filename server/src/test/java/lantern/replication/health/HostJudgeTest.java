@@ -20,26 +20,22 @@ class HostJudgeTest {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final List<HealthBeat> neighbours =
-      new ArrayList<>(Collections.nCopies(39, beat(State.WELL, 1, 0, waits(2))));
-  private boolean leads;
+      new ArrayList<>(Collections.nCopies(39, beat(waits(2), 0)));
 
   @Test
-  void anHeirWithTwoDutiesMayWaitFourTimesAsLong() {
-    assertEquals(Stall.PROCESSOR, afterWaiting(50, 1));
-    assertEquals(Stall.NONE, afterWaiting(50, 2));
-    assertEquals(Stall.PROCESSOR, afterWaiting(100, 2));
+  void aStarvedHostIsSickHoweverLittleItsWorkWaits() {
+    assertEquals(Stall.PROCESSOR, verdict(own(waits(2), 500)));
+    assertEquals(Stall.NONE, verdict(own(waits(2), 200)));
   }
 
   @Test
-  void onceAQuarterAreSickOnlyAFarSlowerOneJoinsThem() {
-    var sick = beat(State.SICK, 0, MILLISECONDS.toNanos(100), waits(0));
-    Collections.fill(neighbours.subList(0, 9), sick);
-    assertEquals(Stall.PROCESSOR, afterWaiting(100, 1));
+  void soItIsAmongStarvedOnesWhileAQuarterAreNot() {
+    Collections.fill(neighbours.subList(0, 29), beat(waits(50), 500));
+    assertEquals(Stall.PROCESSOR, verdict(own(waits(50), 500)));
 
-    neighbours.set(9, sick);
+    neighbours.set(29, beat(waits(50), 500));
 
-    assertEquals(Stall.NONE, afterWaiting(100, 1));
-    assertEquals(Stall.PROCESSOR, afterWaiting(400, 1));
+    assertEquals(Stall.NONE, verdict(own(waits(50), 500)));
   }
 
   /** The figures are those of a real replica, in the first second after a cut had healed. */
@@ -48,60 +44,51 @@ class HostJudgeTest {
     assertEquals(Stall.NONE, afterWaitingWithABacklog(Set.of("lisbon")));
   }
 
-  @Test
-  void unlessItLeadsInALargeRegion() {
-    leads = true;
-    assertEquals(Stall.PROCESSOR, afterWaitingWithABacklog(Set.of("lisbon")));
-  }
-
   /** Each cycle of the collector makes it wait 50 ms for 2 s. */
   @Test
   void aLeaderKeepsItsLaneThroughEveryMarkingCycle() {
-    assertEquals(NEVER, leaderIsSickAtMillis(1, at -> at % 30_000 > 28_000 ? 50 : 2));
-  }
-
-  @Test
-  void aLeaderThatStaysSlowGoesTheSoonerTheSlowerItIs() {
-    assertTrue(leaderIsSickAtMillis(1, at -> at < 20_000 ? 2 : 50) <= 24_000);
-    assertTrue(leaderIsSickAtMillis(1, at -> at < 20_000 ? 2 : 250) <= 20_600);
+    assertEquals(NEVER, busyIsSickAtMillis(at -> at % 30_000 > 28_000 ? 50 : 2));
   }
 
   /** A real heir was found sick at 161 ms. */
   @Test
   void anHeirKeepsItsLaneWhileItCompilesUnlessItHardlyRuns() {
-    assertEquals(NEVER, leaderIsSickAtMillis(2, at -> at < 8000 ? 161 : 2));
-    assertTrue(leaderIsSickAtMillis(2, _ -> 1000) <= 2500);
+    assertEquals(NEVER, busyIsSickAtMillis(at -> at < 8000 ? 161 : 2));
+    assertTrue(busyIsSickAtMillis(_ -> 1000) <= 2500);
   }
 
+  /** The figures are those of a real leader, which sent its viewers away. */
   @Test
-  void aLeadersViewersStayIfLosingTheLeadMendsIt() {
+  void aBusyLeadersViewersStay() {
     var judge = new HostJudge(0);
-    Collections.fill(neighbours, beat(State.WELL, 1, 0, viewersLag(2, 988)));
-    judge.setLeadsForMany(true, 0);
+    Collections.fill(neighbours, beat(viewersLag(2, 988), 0));
     for (long at = 0; at < 20_000; at += 100) {
-      boolean isLeading = judge.cause() == Stall.NONE && at < 10_000;
-      var own = isLeading ? viewersLag(161, 1678) : viewersLag(2, 988);
-      judge.setLeadsForMany(isLeading, MILLISECONDS.toNanos(at));
-      show(judge, own, 1, at);
+      show(judge, own(viewersLag(161, 1678), 0), at);
       assertFalse(judge.isBehind());
     }
   }
 
-  private long leaderIsSickAtMillis(int duties, LongUnaryOperator waitMillis) {
+  @Test
+  void lanesThatAStarvedNeighbourMayHaveHeldUpSendNoViewerAway() {
+    Collections.fill(neighbours, beat(lag(200), 0));
+    assertEquals(Stall.BEHIND, verdict(own(lag(1500), 0)));
+
+    neighbours.set(0, beat(lag(200), 500));
+
+    assertEquals(Stall.NONE, verdict(own(lag(1500), 0)));
+  }
+
+  private long busyIsSickAtMillis(LongUnaryOperator waitMillis) {
     var judge = new HostJudge(0);
-    judge.setLeadsForMany(true, 0);
     for (long at = 0; at < 300_000; at += 100) {
-      show(judge, waits(waitMillis.applyAsLong(at)), duties, at);
+      show(judge, own(waits(waitMillis.applyAsLong(at)), 0), at);
       if (judge.cause() != Stall.NONE) return at;
     }
     return NEVER;
   }
 
-  private void show(HostJudge judge, Waits own, int duties, long atMillis) {
-    judge.judge(
-        new HostJudge.OwnFigures(own, own.processorNanos(), Set.of(), duties, false),
-        Usual.of(neighbours, neighbours.size()),
-        MILLISECONDS.toNanos(atMillis));
+  private void show(HostJudge judge, HostJudge.OwnFigures own, long atMillis) {
+    judge.judge(own, Usual.of(neighbours, neighbours.size()), MILLISECONDS.toNanos(atMillis));
   }
 
   private static Waits viewersLag(long processorMillis, long lagMillis) {
@@ -120,12 +107,9 @@ class HostJudgeTest {
   void theLastToFinishIsBehindOnlyOnceItStopsGaining() {
     var judge = new HostJudge(0);
     for (long millis = 0; millis <= 14_000; millis += 100) {
-      Collections.fill(neighbours, beat(State.WELL, 1, 0, lag(Math.max(200, 20_000 - 5 * millis))));
-      var own = lag(Math.max(millis, 20_000 - millis)); // Nothing arrives after the tenth second.;
-      judge.judge(
-          new HostJudge.OwnFigures(own, 0, Set.of(), 1, false),
-          Usual.of(neighbours, neighbours.size()),
-          MILLISECONDS.toNanos(millis));
+      Collections.fill(neighbours, beat(lag(Math.max(200, 20_000 - 5 * millis)), 0));
+      var own = lag(Math.max(millis, 20_000 - millis)); // Nothing arrives after the tenth second.
+      show(judge, own(own, 0), millis);
       if (millis <= 10_000) assertFalse(judge.isBehind(), "after " + millis + " ms");
     }
     assertTrue(judge.isBehind());
@@ -138,26 +122,23 @@ class HostJudgeTest {
   private Stall afterWaitingWithABacklog(Set<String> gainsOn) {
     var lag = Map.of("lisbon", SECONDS.toNanos(18));
     var theirs = new Waits(MILLISECONDS.toNanos(13), 0, lag);
-    Collections.fill(neighbours, beat(State.WELL, 1, 0, theirs));
+    Collections.fill(neighbours, beat(theirs, 0));
     var own = new Waits(MILLISECONDS.toNanos(257), 0, lag);
-    return verdict(new HostJudge.OwnFigures(own, own.processorNanos(), gainsOn, 1, false));
+    return verdict(new HostJudge.OwnFigures(own, 0, gainsOn, false));
   }
 
-  private static HealthBeat beat(State state, int duties, long sickAtNanos, Waits waits) {
-    return new HealthBeat(false, state, duties, sickAtNanos, waits, 0, null);
+  private static HealthBeat beat(Waits waits, long withheldMillis) {
+    var allotment = new Allotment(MILLISECONDS.toNanos(withheldMillis), 0);
+    return new HealthBeat(false, State.WELL, 1, waits, 0, null, allotment);
   }
 
-  private Stall afterWaiting(long millis, int duties) {
-    return verdict(new HostJudge.OwnFigures(waits(millis), 0, Set.of(), duties, false));
+  private static HostJudge.OwnFigures own(Waits waits, long withheldMillis) {
+    return new HostJudge.OwnFigures(waits, MILLISECONDS.toNanos(withheldMillis), Set.of(), false);
   }
 
   private Stall verdict(HostJudge.OwnFigures own) {
     var judge = new HostJudge(0);
-    judge.setLeadsForMany(leads, 0);
-    var usual = Usual.of(neighbours, neighbours.size());
-    for (int second = 0; second < 10; second++) {
-      judge.judge(own, usual, SECONDS.toNanos(second));
-    }
+    for (int second = 0; second < 60; second++) show(judge, own, 1000L * second);
     return judge.cause();
   }
 

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import lantern.sim.CountedUse;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -66,7 +67,7 @@ public final class Pair {
     for (var id : List.of(WRITER, READER)) {
       var lane = new Lane(LANE, id.equals(WRITER) ? written : faulty(read), idleIndex());
       Network network = (peer, service) -> dial(id, peer, service);
-      var health = new Health(id, topology, List.of(), network, nowNanos);
+      var health = new Health(id, topology, List.of(), network, new CountedUse(), nowNanos);
       healths.put(id, health);
       relays.put(
           id,

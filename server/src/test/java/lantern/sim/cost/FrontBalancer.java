@@ -40,8 +40,11 @@ final class FrontBalancer {
     return ready.isEmpty() ? hosts : ready;
   }
 
+  /** Publishers' connections gather on the replicas that do not end them. */
   PaidDoor anyDoor() {
-    return ports[world.any(ready()).number].door;
+    var keeping =
+        ready().stream().filter(it -> !it.process.replica.dismissals().publishersToo()).toList();
+    return ports[world.any(keeping.isEmpty() ? ready() : keeping).number].door;
   }
 
   /** The emptier of two that are drawn, avoiding the one that the viewer has just left. */

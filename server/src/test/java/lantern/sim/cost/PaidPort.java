@@ -1,7 +1,5 @@
 package lantern.sim.cost;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.ArrayList;
 import java.util.List;
 import lantern.base.config.HeapPlan;
@@ -22,7 +20,6 @@ final class PaidPort {
   final List<PaidShard> shards = new ArrayList<>();
 
   private int dealt;
-  private double owedMoves;
 
   PaidPort(Instance process, Scoreboard scores) {
     this.process = process;
@@ -37,7 +34,6 @@ final class PaidPort {
         () ->
             shards.stream().flatMapToLong(it -> it.delivery.mostServedAsOfNanos().stream()).min());
     process.replica.countViewers(this::realViewers);
-    spread();
   }
 
   PaidShard nextShard() {
@@ -46,16 +42,5 @@ final class PaidPort {
 
   private long realViewers() {
     return shards.stream().mapToLong(PaidShard::viewers).sum() * processor.scale;
-  }
-
-  private void spread() {
-    var world = process.host.world;
-    int replicas = world.in(process.host.region).size();
-    long moves = rules.toSpread(realViewers(), process.replica.meanViewers(), replicas);
-    for (owedMoves += (double) moves / processor.scale; owedMoves >= 1; owedMoves--) {
-      var shard = world.any(shards);
-      shard.loop.execute(() -> shard.dismiss(1, Scoreboard.Count.SPREAD));
-    }
-    shards.getFirst().loop.schedule(SECONDS.toNanos(1), this::spread);
   }
 }

@@ -14,7 +14,6 @@ import lantern.edge.port.limits.PortLimits;
  */
 final class PaidShard {
   private static final int TLS_STARTS_AT_A_TIME = 4;
-  private static final int DISMISS_ONE_IN = 6;
   private static final long NAP_NANOS = MILLISECONDS.toNanos(2);
   private static final long UNPOLLED_MAX_NANOS = MILLISECONDS.toNanos(10);
   private static final long TICK_NANOS = Delivery.TICK.toNanos();
@@ -65,7 +64,7 @@ final class PaidShard {
     wake();
   }
 
-  void dismiss(int count, Scoreboard.Count reason) {
+  private void dismiss(int count, Scoreboard.Count reason) {
     for (var member : members.stream().limit(count).toList()) {
       port.scores.add(reason, 1);
       member.hangUp();
@@ -84,10 +83,9 @@ final class PaidShard {
     delivery.setLinger(
         port.rules.lingerNanos(delivery.takeLiveTurns() * scale, nowNanos()),
         PortRules.WRITE_NANOS * scale);
-    double asked = port.process.replica.dismissalsPerSecond() * (TICK_NANOS / 1e9);
-    owedDismissals +=
-        Math.min(asked / port.shards.size() / scale, 1.0 * viewers() / DISMISS_ONE_IN);
-    dismiss((int) owedDismissals, Scoreboard.Count.SHED);
+    var asked = port.process.replica.dismissals();
+    owedDismissals += asked.viewersPerSecond() * (TICK_NANOS / 1e9) / port.shards.size() / scale;
+    dismiss((int) owedDismissals, asked.onlyMovable() ? Scoreboard.Count.SPREAD : Scoreboard.Count.SHED);
     owedDismissals %= 1;
     wake();
   }

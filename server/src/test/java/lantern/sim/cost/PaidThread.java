@@ -25,6 +25,11 @@ public final class PaidThread {
   long owedNanos;
   long usedNanos;
 
+  /** How long it has waited for a core in all, and since when it waits now. */
+  long queuedNanos;
+
+  long queuedAtNanos;
+
   /** Its processor time as the scheduler counts it, while it is awake. */
   long virtualNanos;
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import lantern.replication.health.ProcessorUse;
 import lantern.sim.Timeline;
 
 /**
@@ -24,6 +25,7 @@ public final class Processor {
 
     void take(PaidThread next) {
       thread = next;
+      next.queuedNanos += time.nowNanos() - next.queuedAtNanos;
       sliceEndNanos = time.nowNanos() + SLICE_NANOS;
       work();
     }
@@ -49,7 +51,7 @@ public final class Processor {
       }
       var leaving = thread;
       thread = null;
-      if (hasMore) waiting.add(leaving);
+      if (hasMore) enqueue(leaving);
       else putToSleep(leaving);
       dispatch();
     }
@@ -156,6 +158,31 @@ public final class Processor {
     dispatchSoon();
   }
 
+  /** As the kernel would tell the thread whose code is running. */
+  public ProcessorUse use() {
+    return new ProcessorUse() {
+      @Override
+      public int processors() {
+        return cores();
+      }
+
+      @Override
+      public long processNanos() {
+        return usedNanos();
+      }
+
+      @Override
+      public long coreThreadNanos() {
+        return running.usedNanos;
+      }
+
+      @Override
+      public long queuedNanos() {
+        return running.queuedNanos;
+      }
+    };
+  }
+
   long usedNanos() {
     return threads.stream().mapToLong(thread -> thread.usedNanos).sum();
   }
@@ -170,9 +197,14 @@ public final class Processor {
     thread.isAsleep = false;
     thread.hasJustWoken = true;
     thread.virtualNanos = meanVirtualNanos(0) - thread.creditNanos;
-    waiting.add(thread);
+    enqueue(thread);
     if (!rivals.isEmpty() && thread.equals(leastServed())) displaceRivalFor(thread);
     dispatchSoon();
+  }
+
+  private void enqueue(PaidThread thread) {
+    thread.queuedAtNanos = time.nowNanos();
+    waiting.add(thread);
   }
 
   private void putToSleep(PaidThread thread) {

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static lantern.sim.routing.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import lantern.KnownBug;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.SlowHost;
@@ -20,19 +19,17 @@ class ColdAndStarvedTest {
   }
 
   @Test
-  @KnownBug("starved-heir-keeps-its-lane")
   void inALargeRegionToo() {
     assertBelow(2000, millisToHandOver(16));
   }
 
   /** The waits are those of a real region's first load. */
   @Test
-  @KnownBug("cold-replica-is-called-sick")
   void aReplicaThatHasJustStartedIsNotSickForItsFirstTwoSlowSeconds() {
     try (var world = World.running(Settings.of(3), 1)) {
       var cold = world.machines.getFirst();
-      world.machines.subList(1, 3).forEach(it -> SlowHost.begin(it, ofMillis(16)));
-      Runnable warm = SlowHost.begin(cold, ofMillis(141));
+      world.machines.subList(1, 3).forEach(it -> SlowHost.busy(it, ofMillis(16)::toNanos));
+      Runnable warm = SlowHost.busy(cold, ofMillis(141)::toNanos);
       world.runFor(ofSeconds(2));
 
       warm.run();

@@ -84,16 +84,28 @@ class SlowHostTest {
   }
 
   @Test
-  void whenMostAreAsSlowNothingMoves() {
+  void whenAllAreAsSlowNothingMoves() {
     for (int replicas : List.of(3, 5)) {
       begin(replicas);
       var before = List.of(terms(), region.stream().map(HealthTest::duties).toList());
 
-      region.subList(0, replicas / 2 + 1).forEach(it -> SlowHost.begin(it, SLICE));
+      region.forEach(it -> SlowHost.begin(it, SLICE));
       feeds.run(30);
 
       assertEquals(before, List.of(terms(), region.stream().map(HealthTest::duties).toList()));
     }
+  }
+
+  @Test
+  void whenHalfAreSlowNoneOfThemHasADutyAfterASecondAndAHalf() {
+    begin(16, 8);
+    var slow = region.stream().filter(it -> it.number % 2 == 0).toList();
+
+    slow.forEach(it -> SlowHost.begin(it, SLICE));
+    world.runFor(ofMillis(1500));
+
+    assertEquals(slow, region.stream().filter(it -> it.process.replica.isSick()).toList());
+    assertEquals(0, slow.stream().mapToInt(HealthTest::duties).sum());
   }
 
   /** Each has a duty, which is all that makes it slow: by turns, and some far more than others. */
@@ -125,7 +137,7 @@ class SlowHostTest {
     begin(replicas, 2);
     var before = terms();
 
-    region.forEach(it -> SlowHost.begin(it, () -> ofMillis(2 + 60L * duties(it)).toNanos()));
+    region.forEach(it -> SlowHost.busy(it, () -> ofMillis(2 + 60L * duties(it)).toNanos()));
     feeds.run(30);
 
     assertEquals(before, terms());
@@ -136,9 +148,8 @@ class SlowHostTest {
     begin(16, 8);
     var slow = region.getFirst();
     for (var machine : region) {
-      SlowHost.begin(
-          machine,
-          () -> ofMillis(machine.equals(slow) ? 100 : duties(machine) > 1 ? 9 : 2).toNanos());
+      if (machine.equals(slow)) SlowHost.begin(machine, ofMillis(100));
+      else SlowHost.busy(machine, () -> ofMillis(duties(machine) > 1 ? 9 : 2).toNanos());
     }
 
     feeds.run(30);
@@ -212,13 +223,13 @@ class SlowHostTest {
 
     assertBelow(4000, world.runUntil("it is not ready", () -> !slow.process.isReady()).toMillis());
     assertEquals(Stall.BEHIND.advice(), slow.process.report().notReady());
-    assertTrue(slow.process.replica.dismissalsPerSecond() > 0);
+    assertTrue(slow.process.replica.dismissals().viewersPerSecond() > 0);
     feeds.run(20);
     assertEquals(List.of(slow), unready());
 
     slow.applyNanos = 0;
     assertBelow(12_000, world.runUntil("it is ready", slow.process::isReady).toMillis());
-    assertEquals(0, slow.process.replica.dismissalsPerSecond());
+    assertEquals(0, slow.process.replica.dismissals().viewersPerSecond());
   }
 
   /** As its collector's pauses are on a sixtieth of a processor. They outlast its connections. */
@@ -230,7 +241,7 @@ class SlowHostTest {
     SlowHost.begin(slow, ofSeconds(4));
     world.runUntil("its first pause ends", () -> !slow.process.isPaused());
 
-    var took = world.runUntil("viewers go", () -> slow.process.replica.dismissalsPerSecond() > 0);
+    var took = world.runUntil("viewers go", () -> slow.process.replica.dismissals().viewersPerSecond() > 0);
 
     assertBelow(4000, took.toMillis());
   }
@@ -242,7 +253,7 @@ class SlowHostTest {
     slow.slowThreads(ofSeconds(4).toNanos());
     stutter(List.of(slow), 3000, 3000, 1);
 
-    var took = world.runUntil("viewers go", () -> slow.process.replica.dismissalsPerSecond() > 0);
+    var took = world.runUntil("viewers go", () -> slow.process.replica.dismissals().viewersPerSecond() > 0);
 
     assertBelow(4000, 3000 + took.toMillis());
   }
@@ -253,7 +264,7 @@ class SlowHostTest {
     var slow = region.getLast();
     slow.slowThreads(ofSeconds(4).toNanos());
     BooleanSupplier keepsViewers =
-        () -> slow.process.isReady() || slow.process.replica.dismissalsPerSecond() == 0;
+        () -> slow.process.isReady() || slow.process.replica.dismissals().viewersPerSecond() == 0;
     world.runUntil("viewers go", () -> !keepsViewers.getAsBoolean());
 
     for (int pause = 0; pause < 20; pause++) {
@@ -273,7 +284,7 @@ class SlowHostTest {
     Runnable mend = SlowHost.begin(slow, ofMillis(15));
 
     assertBelow(5000, world.runUntil("it is not ready", () -> !slow.process.isReady()).toMillis());
-    assertTrue(slow.process.replica.dismissalsPerSecond() > 0);
+    assertTrue(slow.process.replica.dismissals().viewersPerSecond() > 0);
     slow.process.replica.watchViewers(OptionalLong::empty);
     feeds.run(30);
     assertEquals(List.of(slow), unready());
@@ -350,7 +361,7 @@ class SlowHostTest {
   /** For each duty its threads wait from 1 to 10 times so long, drawn anew every second or so. */
   private void saturate(Machine machine, Duration least) {
     long waitNanos = (long) (least.toNanos() * Math.pow(10, world.random.nextDouble()));
-    Runnable end = SlowHost.begin(machine, () -> 2_000_000 + waitNanos * duties(machine));
+    Runnable end = SlowHost.busy(machine, () -> 2_000_000 + waitNanos * duties(machine));
     world.time.after(
         world.random.nextLong(ofSeconds(2).toNanos()),
         () -> {

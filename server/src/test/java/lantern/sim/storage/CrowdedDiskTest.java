@@ -178,7 +178,7 @@ class CrowdedDiskTest {
 
     for (var machine : full) {
       assertTrue(String.valueOf(machine.process.report().notReady()).contains("disk is full"));
-      assertTrue(machine.process.replica.dismissalsPerSecond() > 0);
+      assertTrue(machine.process.replica.dismissals().viewersPerSecond() > 0);
     }
 
     assertEquals(null, well.process.report().notReady());

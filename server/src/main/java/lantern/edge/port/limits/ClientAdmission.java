@@ -7,7 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import lantern.base.admission.Dismissals;
 import lantern.base.admission.InFlight;
 import lantern.base.meter.Meters;
 import lantern.base.meter.Usage;
@@ -70,8 +72,7 @@ public final class ClientAdmission {
   public final Counters refusals =
       new Counters(Stream.of(Reason.values()).map(JsonWriter::wireName));
 
-  /** How many subscribers each shard should send away in each of its ticks. */
-  public volatile LongSupplier dismissalsPerTick = () -> 0;
+  public volatile Supplier<Dismissals> dismissals = () -> Dismissals.NONE;
 
   /** While this holds, no subscriber may stay. */
   public volatile BooleanSupplier isFenced = () -> false;

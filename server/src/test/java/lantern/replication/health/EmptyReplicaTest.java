@@ -1,4 +1,4 @@
-package lantern.edge.port;
+package lantern.replication.health;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,7 +15,7 @@ class EmptyReplicaTest {
     long[] viewers = new long[40];
     Arrays.fill(viewers, 1, 40, 10_250);
 
-    SpreadingTest.play(viewers, 600, _ -> SpreadingTest.emptierOfTwo(viewers, random));
+    EveningTest.play(viewers, 600, _ -> EveningTest.emptierOfTwo(viewers, random));
 
     assertTrue(viewers[0] >= 5000, "after 10 minutes it has " + viewers[0] + " viewers");
   }

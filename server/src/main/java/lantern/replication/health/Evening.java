@@ -1,4 +1,4 @@
-package lantern.edge.port;
+package lantern.replication.health;
 
 import java.util.OptionalLong;
 
@@ -6,7 +6,7 @@ import java.util.OptionalLong;
  * Says how many viewers to send away, so that a region evens out once its replicas are all well
  * again. Their balancer decides where they go. So it gives up if they only come back.
  */
-final class Spreading {
+final class Evening {
   private static final int CALM_SECONDS = 10;
   private static final int MOST_A_SECOND = 50;
 

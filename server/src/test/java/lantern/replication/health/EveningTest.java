@@ -1,4 +1,4 @@
-package lantern.edge.port;
+package lantern.replication.health;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,7 +10,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class SpreadingTest {
+class EveningTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
@@ -58,19 +58,19 @@ class SpreadingTest {
 
   @Test
   void nobodyIsMovedInTroubleOrForChoosingThisReplica() {
-    var spreading = new Spreading();
+    var evening = new Evening();
     for (int second = 0; second < 100; second++) {
       var mean = second % 10 == 0 ? OptionalLong.empty() : OptionalLong.of(100);
-      assertEquals(0, spreading.toSendAway(300, mean, 3));
+      assertEquals(0, evening.toSendAway(300, mean, 3));
     }
-    spreading.toSendAway(0, OptionalLong.empty(), 3);
+    evening.toSendAway(0, OptionalLong.empty(), 3);
     for (int second = 0; second < 100; second++)
-      assertEquals(0, spreading.toSendAway(300, OptionalLong.of(100), 3));
+      assertEquals(0, evening.toSendAway(300, OptionalLong.of(100), 3));
   }
 
   /** Returns how many were moved, from the end of some trouble. */
   static long play(long[] viewers, int seconds, IntUnaryOperator balancer) {
-    var replicas = Stream.generate(Spreading::new).limit(viewers.length).toList();
+    var replicas = Stream.generate(Evening::new).limit(viewers.length).toList();
     var mean = OptionalLong.of(Arrays.stream(viewers).sum() / viewers.length);
     long moved = 0;
     for (int second = 0; second <= seconds; second++) {

@@ -1,0 +1,16 @@
+package lantern.replication.health;
+
+/** What the operating system has counted since the process began. Only the core thread asks. */
+public interface ProcessorUse {
+  /** How many processors the process may use. */
+  int processors();
+
+  /** The processor time of all its threads. */
+  long processNanos();
+
+  /** The processor time of the core thread. */
+  long coreThreadNanos();
+
+  /** How long the core thread has been ready to run while another thread had the processor. */
+  long queuedNanos();
+}

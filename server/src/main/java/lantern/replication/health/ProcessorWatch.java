@@ -1,0 +1,78 @@
+package lantern.replication.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Measures this replica's {@link Allotment}. The kernel reports the time that the core thread spent
+ * behind other threads. Time that a hypervisor stole, or for which the process was stopped, shows
+ * only as timers that ring late. Either wait counts only as far as the process left its processors
+ * unused, so no duty, backlog, collection or cold code makes a host look starved.
+ */
+final class ProcessorWatch {
+  /** A timer may ring this late on an idle machine. */
+  private static final long PUNCTUAL_NANOS = MILLISECONDS.toNanos(1);
+
+  /** A timer meets only some of the short stops, so each that it meets stands for this many. */
+  private static final int STOPS_FOR_EACH_SEEN = 4;
+
+  /** A longer pause counts as this long, since it says little of what follows. */
+  private static final long LONGEST_SPAN_NANOS = MILLISECONDS.toNanos(300);
+
+  private static final double SECOND_NANOS = SECONDS.toNanos(1);
+
+  private final ProcessorUse use;
+  private final WaitMeter withheld = new WaitMeter();
+  private final WaitMeter used = new WaitMeter();
+  private long tickedAtNanos;
+  private long measuredAtNanos;
+  private long stoppedNanos;
+
+  // The counts, as they were last read.
+  private long coreThreadNanos;
+  private long processNanos;
+  private long queuedNanos;
+  private boolean hasRead;
+
+  ProcessorWatch(ProcessorUse use, long nowNanos) {
+    this.use = use;
+    this.tickedAtNanos = nowNanos;
+    this.measuredAtNanos = nowNanos;
+  }
+
+  /** A timer that was set for that time has rung. */
+  void tick(long dueAtNanos, long nowNanos) {
+    long ranNanos = use.coreThreadNanos() - coreThreadNanos;
+    coreThreadNanos += ranNanos;
+    long lateNanos = nowNanos - dueAtNanos - ranNanos - PUNCTUAL_NANOS;
+    long idleNanos = nowNanos - tickedAtNanos - ranNanos;
+    stoppedNanos += Math.max(0, Math.min(STOPS_FOR_EACH_SEEN * lateNanos, idleNanos));
+    tickedAtNanos = nowNanos;
+  }
+
+  /** Call it about ten times a second: the kernel counts a process's time in steps of 10 ms. */
+  void measure(long nowNanos) {
+    long spanNanos = nowNanos - measuredAtNanos;
+    if (spanNanos == 0) return;
+    long spentNanos = use.processNanos() - processNanos;
+    long behindNanos = use.queuedNanos() - queuedNanos;
+    if (hasRead) {
+      long unusedNanos = spanNanos - spentNanos / use.processors();
+      long nanos = Math.max(0, Math.min(Math.max(stoppedNanos, behindNanos), unusedNanos));
+      long countedNanos = Math.min(spanNanos, LONGEST_SPAN_NANOS);
+      withheld.note((long) (SECOND_NANOS * nanos / spanNanos), countedNanos);
+      used.note((long) (SECOND_NANOS * spentNanos / spanNanos), countedNanos);
+    }
+    hasRead = true;
+    processNanos += spentNanos;
+    queuedNanos += behindNanos;
+    stoppedNanos = 0;
+    measuredAtNanos = nowNanos;
+  }
+
+  Allotment allotment() {
+    long leftNanos = use.processors() * (SECONDS.toNanos(1) - withheld.nanos()) - used.nanos();
+    boolean isStarved = withheld.nanos() > Allotment.STARVED_NANOS;
+    return new Allotment(withheld.nanos(), isStarved ? 0 : Math.max(0, leftNanos));
+  }
+}
