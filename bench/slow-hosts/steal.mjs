@@ -1,6 +1,8 @@
 // Stops some replicas again and again during the phase `noise`, as a busy hypervisor would.
+// A LOSS of `rivals` runs three busy loops on that replica's core instead.
 // Leaves hosts.json in the folder: what each replica lost, and what it used and counted in each phase.
 //   node bench/slow-hosts/steal.mjs FOLDER LOSS,LOSS,... MOVES_EVERY_S PID... ADMIN_ADDRESS...
+import { spawn } from 'node:child_process';
 import { existsSync, readFileSync, writeFileSync } from 'node:fs';
 import { setTimeout } from 'node:timers/promises';
 
@@ -8,6 +10,8 @@ const SHORTEST_STOP_MS = 10;
 const LONGEST_STOP_MS = 100;
 const TICKS_PER_SECOND = 100;
 const AFTERMATH_MS = 10_000;
+const MIDST_MS = 5000;
+const RIVALS = 3;
 
 const [folder, losses, movesEverySeconds, ...rest] = process.argv.slice(2);
 const hosts = rest.slice(0, rest.length / 2).map((pid, i) => ({
@@ -15,6 +19,7 @@ const hosts = rest.slice(0, rest.length / 2).map((pid, i) => ({
   pid: Number(pid),
   admin: rest[rest.length / 2 + i],
   stoppedSeconds: 0,
+  hasRivals: false,
 }));
 
 const hasBegun = (phase) => existsSync(`${folder}/${phase}.begun`);
@@ -67,6 +72,18 @@ async function steal(share, victimAt, nextStopMs) {
   }
 }
 
+async function rival(victim) {
+  const [, core] = /Cpus_allowed_list:\s*(\S+)/.exec(readFileSync(`/proc/${victim.pid}/status`));
+  // Each loop ends by itself if this process is killed.
+  const loop = `while kill -0 ${process.pid}; do :; done`;
+  const loops = Array.from({ length: RIVALS }, () =>
+    spawn('taskset', ['-c', core, 'sh', '-c', loop], { stdio: 'ignore' }),
+  );
+  victim.hasRivals = true;
+  await untilBegun('after');
+  for (const one of loops) one.kill();
+}
+
 const samples = {};
 await untilBegun('calm', 'noise');
 if (hasBegun('calm')) samples.calm = await sampleAll();
@@ -74,15 +91,19 @@ await untilBegun('noise');
 samples.noise = await sampleAll();
 
 const order = inOrderOfVictims(samples.noise);
-const shares = losses.split(',').map(Number);
+const shares = losses.split(',');
+const beganAtMs = Date.now();
+const midst = setTimeout(MIDST_MS).then(sampleAll);
 const moves = (seconds) => (+movesEverySeconds ? Math.floor(seconds / movesEverySeconds) : 0);
 await Promise.all(
   shares.map((share, i) => {
     const victimAt = (seconds) => order[(i + shares.length * moves(seconds)) % order.length];
-    return steal(share, victimAt, randomStops(1_000_003 * (i + 1)));
+    if (share === 'rivals') return rival(victimAt(0));
+    return steal(+share, victimAt, randomStops(1_000_003 * (i + 1)));
   }),
 );
+samples.midst = await midst;
 samples.after = await sampleAll();
 await setTimeout(AFTERMATH_MS);
 samples.end = await sampleAll();
-writeFileSync(`${folder}/hosts.json`, JSON.stringify({ hosts, samples }));
+writeFileSync(`${folder}/hosts.json`, JSON.stringify({ hosts, samples, beganAtMs }));

@@ -49,6 +49,10 @@ final class Metrics {
       sicknesses.put(labels, now.replica().sickness() == cause ? 1 : 0);
     }
     out.gauge("sick", "1 while it leaves its duties to its neighbours.", sicknesses);
+    out.gauge(
+        "processor_withheld_ratio",
+        "The share of the last half second for which its host kept it from a processor.",
+        now.replica().withheldShare());
   }
 
   private void lanes() {

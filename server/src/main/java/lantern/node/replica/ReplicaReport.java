@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param notReady why it takes no clients, and what to do; null when it is ready
  * @param sickness why it leaves its duties to its neighbours
+ * @param withheldShare of the time, lately, for which its host has kept it from a processor
  * @param detouredHomes those that it publishes to through a neighbour
  * @param heldHomes those of whose lanes it holds a committed entry
  * @param eventsApplied for each home, since the process started
@@ -26,6 +27,7 @@ public record ReplicaReport(
     ReplicaId id,
     @Nullable String notReady,
     Stall sickness,
+    double withheldShare,
     Room room,
     List<GroupReport> groups,
     List<Region> detouredHomes,

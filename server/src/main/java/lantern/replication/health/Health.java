@@ -216,6 +216,11 @@ public final class Health implements Endpoint {
     return shownSickness;
   }
 
+  /** The share of the time, lately, for which its host has kept it from a processor. */
+  public double withheldShare() {
+    return processors.allotment().withheldNanos() / 1e9;
+  }
+
   public boolean isSick() {
     return shownSickness != Stall.NONE;
   }

@@ -33,8 +33,9 @@ final class Slowness {
   private final Evidence starved;
   private final Evidence overworked;
   private final Evidence slowDisk;
-  private final Streak slow = new Streak();
+  private final Streak starving = new Streak();
   private final Streak quick = new Streak();
+  private boolean isOverworked;
 
   Slowness(long nowNanos) {
     this.starved = new Evidence(CLEARLY_STARVED_NANOS, STARVED_FOR_NANOS, nowNanos);
@@ -53,8 +54,9 @@ final class Slowness {
     starved.note(starvedNanos, nowNanos);
     overworked.note(overworkedNanos, nowNanos);
     slowDisk.note(SLOW_DISK.excessNanos(waits.diskNanos(), median.diskNanos()), nowNanos);
-    slow.note(starvedNanos > 0 || overworkedNanos > 0, nowNanos);
-    quick.note(!slow.holds(), nowNanos);
+    isOverworked = overworkedNanos > 0;
+    starving.note(starvedNanos > 0, nowNanos);
+    quick.note(!starving.holds() && !isOverworked, nowNanos);
   }
 
   Stall proven() {
@@ -64,7 +66,7 @@ final class Slowness {
 
   /** It is short of processor time at this moment, and not only just after a pause. */
   boolean isLasting(long nowNanos) {
-    return slow.hasLasted(LASTING_NANOS, nowNanos);
+    return isOverworked || starving.hasLasted(LASTING_NANOS, nowNanos);
   }
 
   boolean isOver(long nowNanos) {

@@ -139,6 +139,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             ID,
             notReady,
             sickness,
+            0,
             Room.PLENTY,
             groups,
             List.of(),

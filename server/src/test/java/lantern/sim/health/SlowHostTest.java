@@ -191,7 +191,7 @@ class SlowHostTest {
             .filter(it -> !it.equals(leader))
             .findFirst()
             .orElseThrow();
-    SlowHost.begin(heir, ofMillis(10));
+    SlowHost.busy(heir, ofMillis(10)::toNanos);
     world.runFor(ofMillis(1500));
 
     leader.process.input(() -> leader.process.replica.drain(leader.nowNanos()));
