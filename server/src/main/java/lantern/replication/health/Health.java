@@ -370,8 +370,8 @@ public final class Health implements Endpoint {
     for (var id : neighbours.ids()) {
       if (neighbours.lanesLed(id).orElse(0) > 0 && neighbours.isHeard(id)) watch(id, nowNanos);
       long silenceNanos = unexcusedNanos(id, nowNanos);
-      if (silenceNanos > LATE_NANOS && neighbours.isHeard(id) && detector.isNeeded(id, nowNanos))
-        beAlert(nowNanos);
+      boolean isLate = silenceNanos > LATE_NANOS + pauses.pauseNanos(nowNanos) && neighbours.isHeard(id);
+      if (isLate && !neighbours.isSetAside(id) && detector.isNeeded(id, nowNanos)) beAlert(nowNanos);
       setHeard(id, silenceNanos <= SILENT_NANOS + graceNanos, nowNanos);
       var link =
           silenceNanos <= SILENT_NANOS && detector.isWatched(id) ? heartbeats.link(id) : null;
@@ -404,7 +404,7 @@ public final class Health implements Endpoint {
       spareNanos = neighbours.shareOfSpareNanos();
     }
     judge.judge(own, usual, nowNanos);
-    isUnready = judge.isKnownBehind(nowNanos) && neighbours.canSpareThisReplica();
+    isUnready = judge.isKnownBehind(nowNanos) && neighbours.canSpareThisReplica(judge.wasSlowLately(nowNanos));
     placement.tick(nowNanos);
     boolean hasHeir = neighbours.isAnyWell() || (vitals.isDiskHung() && neighbours.isAnyHeard());
     show(hasHeir ? cause() : Stall.NONE, own);

@@ -30,7 +30,7 @@ record HealthBeat(
   // Each heartbeat is a packet to every neighbour, so only a large change is told at once.
   private static final Waits.Tolerance LARGE =
       new Waits.Tolerance(
-          60, MILLISECONDS.toNanos(3), MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(60));
+          60, MILLISECONDS.toNanos(10), MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(60));
   private static final Waits.Tolerance SMALL =
       new Waits.Tolerance(
           25, MICROSECONDS.toNanos(30), MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(30));

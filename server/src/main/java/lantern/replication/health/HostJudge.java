@@ -67,6 +67,10 @@ final class HostJudge {
     return cause != Stall.NONE && slowness.isLasting(nowNanos);
   }
 
+  boolean wasSlowLately(long nowNanos) {
+    return !slowness.isOver(nowNanos);
+  }
+
   boolean isBehind() {
     return behind.holds();
   }

@@ -20,6 +20,9 @@ final class Neighbours {
   /** One replica in this many may be unready for being behind. */
   private static final int SPARE_ONE_IN = 4;
 
+  /** A host that is short of processor time does little for the region, so more can be spared. */
+  private static final int SPARE_ONE_SLOW_IN = 2;
+
   /** One thread takes most of an arrival, however many processors a neighbour has. */
   private static final long MOST_SPARE_NANOS = SECONDS.toNanos(1);
 
@@ -88,6 +91,11 @@ final class Neighbours {
     return heard.values().stream().anyMatch(it -> it.state() == State.WELL);
   }
 
+  /** It is known to be slow, and has no duty for which its silence would matter. */
+  boolean isSetAside(ReplicaId id) {
+    return heard.get(id) instanceof HealthBeat it && it.allotment().isStarved() && it.duties() == 0;
+  }
+
   boolean isAway(ReplicaId id) {
     return heard.get(id) instanceof HealthBeat it && it.state() == State.AWAY;
   }
@@ -154,13 +162,13 @@ final class Neighbours {
     return spareNanos / (1 + count(it -> it.state() == State.BEHIND));
   }
 
-  /** Of those who are behind, the lowest ids may be unready: a quarter of the region, or one. */
-  boolean canSpareThisReplica() {
+  /** Of those who are behind, the lowest ids may be unready: a part of the region, or one. */
+  boolean canSpareThisReplica(boolean isSlow) {
     long before =
         heard.entrySet().stream()
             .filter(it -> it.getValue().state() == State.BEHIND && it.getKey().compareTo(self) < 0)
             .count();
-    return before < Math.max(1, (ids.size() + 1) / SPARE_ONE_IN);
+    return before < Math.max(1, (ids.size() + 1) / (isSlow ? SPARE_ONE_SLOW_IN : SPARE_ONE_IN));
   }
 
   Usual usual() {

@@ -97,14 +97,17 @@ class SlowHostTest {
   }
 
   @Test
-  void whenHalfAreSlowNoneOfThemHasADutyAfterASecondAndAHalf() {
+  void whenHalfAreSlowNoneOfThemLeadsAfterASecondNorPullsSoonAfter() {
     begin(16, 8);
     var slow = region.stream().filter(it -> it.number % 2 == 0).toList();
 
     slow.forEach(it -> SlowHost.begin(it, SLICE));
-    world.runFor(ofMillis(1500));
+    feeds.run(1);
 
     assertEquals(slow, region.stream().filter(it -> it.process.replica.isSick()).toList());
+    for (var lane : world.topology.lanes(slow.getFirst().region))
+      assertFalse(slow.contains(world.leaders(lane).getFirst()));
+    world.runFor(ofMillis(1500));
     assertEquals(0, slow.stream().mapToInt(HealthTest::duties).sum());
   }
 
