@@ -1,0 +1,77 @@
+package lantern.replication.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+
+/** A process with two processors, whose timer is set for 20 ms after it last rang. */
+class ProcessorWatchTest implements ProcessorUse {
+  private final ProcessorWatch watch = new ProcessorWatch(this, 0);
+  private long nowNanos;
+  private long processNanos;
+  private long coreThreadNanos;
+  private long queuedNanos;
+
+  @Test
+  void rivalsShowInTheRunQueueThoughEveryTimerIsOnTime() {
+    play(0, 0.8, 0.2, 0.6);
+    assertShares(0.6, 0);
+  }
+
+  @Test
+  void stolenTimeShowsOnlyInLateTimers() {
+    play(60, 0.5, 0.1, 0);
+    assertShares(0.75, 0);
+  }
+
+  @Test
+  void aWaitBehindItsOwnThreadsIsNotWithheld() {
+    play(60, 2, 0.3, 0.7);
+    assertShares(0, 0);
+  }
+
+  @Test
+  void norIsALongTurnBesideAnIdleProcessor() {
+    play(60, 0.8, 0.8, 0);
+    assertShares(0, 1.2);
+  }
+
+  private void play(long lateMillis, double cores, double coreThread, double queued) {
+    for (int tick = 0; tick < 500; tick++) {
+      long dueAtNanos = nowNanos + MILLISECONDS.toNanos(20);
+      long spanNanos = MILLISECONDS.toNanos(20 + lateMillis);
+      nowNanos += spanNanos;
+      processNanos += (long) (cores * spanNanos);
+      coreThreadNanos += (long) (coreThread * spanNanos);
+      queuedNanos += (long) (queued * spanNanos);
+      watch.tick(dueAtNanos, nowNanos);
+      if (tick % 5 == 0) watch.measure(nowNanos);
+    }
+  }
+
+  private void assertShares(double withheld, double spareCores) {
+    assertEquals(withheld, watch.allotment().withheldNanos() / 1e9, 0.01);
+    assertEquals(spareCores, watch.allotment().spareNanos() / 1e9, 0.01);
+  }
+
+  @Override
+  public int processors() {
+    return 2;
+  }
+
+  @Override
+  public long processNanos() {
+    return processNanos;
+  }
+
+  @Override
+  public long coreThreadNanos() {
+    return coreThreadNanos;
+  }
+
+  @Override
+  public long queuedNanos() {
+    return queuedNanos;
+  }
+}
