@@ -301,8 +301,8 @@ class AdmissionTest {
   void aSlowReplicaEndsAPublishersConnectionWithAnAnswerOnceItIsASecondOld() throws Exception {
     try (var port = new Port()) {
       Caller old = port.connect();
-      Thread.sleep(1100);
       old.post(EVENT).expect(200, "'seq':1");
+      Thread.sleep(1100);
 
       port.gateway.dismissAsAsked(() -> new Dismissals(0, false, true));
 
