@@ -195,7 +195,8 @@ final class HttpConnection extends Client implements Publishes.Asker {
 
   /** A publisher that can only come back here then pays for few handshakes. */
   private boolean isToMove() {
-    return shard.admission.dismissals.get().publishersToo() && heardNanos - openedNanos > MOVES_AFTER_NANOS;
+    return shard.admission.dismissals.get().publishersToo()
+        && heardNanos - openedNanos > MOVES_AFTER_NANOS;
   }
 
   private void end() {

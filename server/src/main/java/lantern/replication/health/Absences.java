@@ -1,7 +1,5 @@
 package lantern.replication.health;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -91,7 +91,12 @@ public final class Health implements Endpoint {
   private long toldAtNanos;
 
   public Health(
-      ReplicaId self, Topology topology, List<Lane> lanes, Network network, ProcessorUse use, long nowNanos) {
+      ReplicaId self,
+      Topology topology,
+      List<Lane> lanes,
+      Network network,
+      ProcessorUse use,
+      long nowNanos) {
     this.self = self;
     var ids = topology.neighbours(self);
     neighbours = new Neighbours(self, ids);
@@ -370,8 +375,10 @@ public final class Health implements Endpoint {
     for (var id : neighbours.ids()) {
       if (neighbours.lanesLed(id).orElse(0) > 0 && neighbours.isHeard(id)) watch(id, nowNanos);
       long silenceNanos = unexcusedNanos(id, nowNanos);
-      boolean isLate = silenceNanos > LATE_NANOS + pauses.pauseNanos(nowNanos) && neighbours.isHeard(id);
-      if (isLate && !neighbours.isSetAside(id) && detector.isNeeded(id, nowNanos)) beAlert(nowNanos);
+      boolean isLate =
+          silenceNanos > LATE_NANOS + pauses.pauseNanos(nowNanos) && neighbours.isHeard(id);
+      if (isLate && !neighbours.isSetAside(id) && detector.isNeeded(id, nowNanos))
+        beAlert(nowNanos);
       setHeard(id, silenceNanos <= SILENT_NANOS + graceNanos, nowNanos);
       var link =
           silenceNanos <= SILENT_NANOS && detector.isWatched(id) ? heartbeats.link(id) : null;
@@ -404,7 +411,9 @@ public final class Health implements Endpoint {
       spareNanos = neighbours.shareOfSpareNanos();
     }
     judge.judge(own, usual, nowNanos);
-    isUnready = judge.isKnownBehind(nowNanos) && neighbours.canSpareThisReplica(judge.wasSlowLately(nowNanos));
+    isUnready =
+        judge.isKnownBehind(nowNanos)
+            && neighbours.canSpareThisReplica(judge.wasSlowLately(nowNanos));
     placement.tick(nowNanos);
     boolean hasHeir = neighbours.isAnyWell() || (vitals.isDiskHung() && neighbours.isAnyHeard());
     show(hasHeir ? cause() : Stall.NONE, own);

@@ -79,7 +79,8 @@ public final class Placement {
     if (duties() < 2) return Optional.empty();
     var lighter =
         order.stream()
-            .filter(id -> isAble.test(id) && !chokes.isPassedOver(id, nowNanos) && !mayBeStarved(id))
+            .filter(
+                id -> isAble.test(id) && !chokes.isPassedOver(id, nowNanos) && !mayBeStarved(id))
             .filter(id -> neighbours.lanesLed(id).orElse(0) < lanesLed)
             .toList();
     var preferred = order.subList(0, order.indexOf(self));

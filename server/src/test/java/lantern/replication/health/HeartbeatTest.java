@@ -34,7 +34,9 @@ class HeartbeatTest {
   void thatOf050HasNoLoadEither() {
     var out = new WireWriter().flag(true).number(1L << 29).choice(State.SICK).number(3);
     WAITS.write(out.number(40));
-    assertEquals(beat(null, Allotment.UNTOLD), HealthBeat.read(new WireReader(out.number(8).toBytes())).beat());
+    assertEquals(
+        beat(null, Allotment.UNTOLD),
+        HealthBeat.read(new WireReader(out.number(8).toBytes())).beat());
   }
 
   private static HealthBeat beat(HealthBeat.Load load, Allotment allotment) {

@@ -37,7 +37,8 @@ class SheddingTest {
 
   private Dismissals whenLate(long millis, long viewers, int spareCores) {
     var trouble = new Shedding.Trouble(MILLISECONDS.toNanos(millis), false, true);
-    return shedding.decide(trouble, viewers, OptionalLong.empty(), 40, SECONDS.toNanos(spareCores), 0);
+    return shedding.decide(
+        trouble, viewers, OptionalLong.empty(), 40, SECONDS.toNanos(spareCores), 0);
   }
 
   private Dismissals whenWell(OptionalLong mean, int second) {

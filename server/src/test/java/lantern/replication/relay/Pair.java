@@ -13,7 +13,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import lantern.sim.CountedUse;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -40,6 +39,7 @@ import lantern.replication.history.Mandates;
 import lantern.replication.relay.state.HomeLanes;
 import lantern.replication.relay.state.PullWindow;
 import lantern.replication.wan.Wan;
+import lantern.sim.CountedUse;
 
 /** Two relays of one home with one lane, and no consensus. The reader's disk can misbehave. */
 public final class Pair {

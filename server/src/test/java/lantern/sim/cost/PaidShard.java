@@ -85,7 +85,9 @@ final class PaidShard {
         PortRules.WRITE_NANOS * scale);
     var asked = port.process.replica.dismissals();
     owedDismissals += asked.viewersPerSecond() * (TICK_NANOS / 1e9) / port.shards.size() / scale;
-    dismiss((int) owedDismissals, asked.onlyMovable() ? Scoreboard.Count.SPREAD : Scoreboard.Count.SHED);
+    dismiss(
+        (int) owedDismissals,
+        asked.onlyMovable() ? Scoreboard.Count.SPREAD : Scoreboard.Count.SHED);
     owedDismissals %= 1;
     wake();
   }

@@ -69,6 +69,7 @@ class FlappingTest {
     var leaving = sound.getFirst();
     HealthTest.stutter(List.of(leaving), 300, 1500, 1);
 
-    assertEquals(List.of(leaving), region.stream().filter(it -> it.process.replica.isSick()).toList());
+    assertEquals(
+        List.of(leaving), region.stream().filter(it -> it.process.replica.isSick()).toList());
   }
 }

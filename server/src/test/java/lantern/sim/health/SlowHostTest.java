@@ -244,7 +244,9 @@ class SlowHostTest {
     SlowHost.begin(slow, ofSeconds(4));
     world.runUntil("its first pause ends", () -> !slow.process.isPaused());
 
-    var took = world.runUntil("viewers go", () -> slow.process.replica.dismissals().viewersPerSecond() > 0);
+    var took =
+        world.runUntil(
+            "viewers go", () -> slow.process.replica.dismissals().viewersPerSecond() > 0);
 
     assertBelow(4000, took.toMillis());
   }
@@ -256,7 +258,9 @@ class SlowHostTest {
     slow.slowThreads(ofSeconds(4).toNanos());
     stutter(List.of(slow), 3000, 3000, 1);
 
-    var took = world.runUntil("viewers go", () -> slow.process.replica.dismissals().viewersPerSecond() > 0);
+    var took =
+        world.runUntil(
+            "viewers go", () -> slow.process.replica.dismissals().viewersPerSecond() > 0);
 
     assertBelow(4000, 3000 + took.toMillis());
   }

@@ -19,7 +19,10 @@ class FullDiskReadersTest {
       full.room = Room.FULL;
       world.runFor(ofSeconds(5));
 
-      assertEquals(0, full.process.replica.dismissals().viewersPerSecond(), full.process.report().notReady());
+      assertEquals(
+          0,
+          full.process.replica.dismissals().viewersPerSecond(),
+          full.process.report().notReady());
     }
   }
 }
