@@ -84,7 +84,7 @@ public final class Health implements Endpoint {
   private boolean isOvertaken;
   private Dismissals dismissals = Dismissals.NONE;
   private Usual usual;
-  private long spareNanos;
+  private long arrivalsPerSecond;
   private long version;
   private long tickAtNanos;
   private long beatAtNanos;
@@ -408,12 +408,12 @@ public final class Health implements Endpoint {
     // Its own pauses may outlast its connections, and that makes it no better a host.
     if (!judge.isBehind() || !pauses.isBusy() || neighbours.areMostHeard()) {
       usual = neighbours.usual();
-      spareNanos = neighbours.shareOfSpareNanos();
+      arrivalsPerSecond = neighbours.shareOfArrivals();
     }
     judge.judge(own, usual, nowNanos);
     isUnready =
         judge.isKnownBehind(nowNanos)
-            && neighbours.canSpareThisReplica(judge.wasSlowLately(nowNanos));
+            && neighbours.canSpareThisReplica(judge.wasStarvedLately(nowNanos));
     placement.tick(nowNanos);
     boolean hasHeir = neighbours.isAnyWell() || (vitals.isDiskHung() && neighbours.isAnyHeard());
     show(hasHeir ? cause() : Stall.NONE, own);
@@ -439,7 +439,7 @@ public final class Health implements Endpoint {
             isOvertaken,
             isUnready || (isSick() && judge.isSlow(nowNanos)));
     dismissals =
-        shedding.decide(trouble, count, mean, neighbours.ids().size() + 1, spareNanos, nowNanos);
+        shedding.decide(trouble, count, mean, neighbours.ids().size() + 1, arrivalsPerSecond, nowNanos);
   }
 
   private void show(Stall cause, HostJudge.OwnFigures own) {

@@ -67,8 +67,8 @@ final class HostJudge {
     return cause != Stall.NONE && slowness.isLasting(nowNanos);
   }
 
-  boolean wasSlowLately(long nowNanos) {
-    return !slowness.isOver(nowNanos);
+  boolean wasStarvedLately(long nowNanos) {
+    return slowness.wasStarvedLately(nowNanos);
   }
 
   boolean isBehind() {

@@ -1,7 +1,5 @@
 package lantern.replication.health;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,11 +18,8 @@ final class Neighbours {
   /** One replica in this many may be unready for being behind. */
   private static final int SPARE_ONE_IN = 4;
 
-  /** A host that is short of processor time does little for the region, so more can be spared. */
-  private static final int SPARE_ONE_SLOW_IN = 2;
-
-  /** One thread takes most of an arrival, however many processors a neighbour has. */
-  private static final long MOST_SPARE_NANOS = SECONDS.toNanos(1);
+  /** A starved host does little for the region, so more can be spared. */
+  private static final int SPARE_ONE_STARVED_IN = 2;
 
   private final ReplicaId self;
   private List<ReplicaId> ids;
@@ -152,23 +147,23 @@ final class Neighbours {
     return said.getOrDefault(id, HealthBeat.UNHEARD).allotment().withheldNanos();
   }
 
-  /** The processor time of those who take viewers, shared with all who may be sending some. */
-  long shareOfSpareNanos() {
-    long spareNanos =
+  /** How many viewers it may send in each second, beside all who may be sending some. */
+  long shareOfArrivals() {
+    long arrivals =
         heard.values().stream()
             .filter(it -> it.state() == State.WELL || it.state() == State.SICK)
-            .mapToLong(it -> Math.min(it.allotment().spareNanos(), MOST_SPARE_NANOS))
+            .mapToLong(it -> it.allotment().arrivalsPerSecond())
             .sum();
-    return spareNanos / (1 + count(it -> it.state() == State.BEHIND));
+    return arrivals / (1 + count(it -> it.state() == State.BEHIND));
   }
 
   /** Of those who are behind, the lowest ids may be unready: a part of the region, or one. */
-  boolean canSpareThisReplica(boolean isSlow) {
+  boolean canSpareThisReplica(boolean isStarved) {
     long before =
         heard.entrySet().stream()
             .filter(it -> it.getValue().state() == State.BEHIND && it.getKey().compareTo(self) < 0)
             .count();
-    return before < Math.max(1, (ids.size() + 1) / (isSlow ? SPARE_ONE_SLOW_IN : SPARE_ONE_IN));
+    return before < Math.max(1, (ids.size() + 1) / (isStarved ? SPARE_ONE_STARVED_IN : SPARE_ONE_IN));
   }
 
   Usual usual() {

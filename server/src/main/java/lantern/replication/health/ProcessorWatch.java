@@ -1,5 +1,6 @@
 package lantern.replication.health;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,6 +19,9 @@ final class ProcessorWatch {
 
   /** A longer pause counts as this long, since it says little of what follows. */
   private static final long LONGEST_SPAN_NANOS = MILLISECONDS.toNanos(300);
+
+  /** About what a viewer's handshake and subscriptions cost. */
+  private static final long ARRIVAL_NANOS = MICROSECONDS.toNanos(500);
 
   private static final double SECOND_NANOS = SECONDS.toNanos(1);
 
@@ -73,6 +77,7 @@ final class ProcessorWatch {
   Allotment allotment() {
     long leftNanos = use.processors() * (SECONDS.toNanos(1) - withheld.nanos()) - used.nanos();
     boolean isStarved = withheld.nanos() > Allotment.STARVED_NANOS;
-    return new Allotment(withheld.nanos(), isStarved ? 0 : Math.max(0, leftNanos));
+    int arrivals = Math.clamp(leftNanos / ARRIVAL_NANOS, 0, Allotment.MOST_ARRIVALS);
+    return new Allotment(withheld.nanos(), isStarved ? 0 : arrivals);
   }
 }

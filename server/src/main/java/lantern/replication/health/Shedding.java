@@ -17,9 +17,6 @@ final class Shedding {
   /** Few enough for one neighbour to take, since no more may have room on their disks. */
   private static final int OVERTAKEN_PER_SECOND = 500;
 
-  /** Twice what an arrival costs, so that arrivals take half of the time that is spare. */
-  private static final long ARRIVAL_NANOS = MILLISECONDS.toNanos(2);
-
   /** However busy the neighbours, this many do them no harm. */
   private static final int FEW_PER_SECOND = 50;
 
@@ -43,14 +40,14 @@ final class Shedding {
 
   /**
    * @param mean the region's viewers for each replica; empty unless all are well
-   * @param spareNanos this replica's share of what the neighbours have to spare in each second
+   * @param arrivalsPerSecond this replica's share of those that the neighbours have time for
    */
   Dismissals decide(
       Trouble trouble,
       long viewers,
       OptionalLong mean,
       int replicas,
-      long spareNanos,
+      long arrivalsPerSecond,
       long nowNanos) {
     if (nowNanos >= evenAtNanos || mean.isEmpty()) {
       evenAtNanos = nowNanos + SECONDS.toNanos(1);
@@ -61,7 +58,7 @@ final class Shedding {
     long forLag = Math.ceilDiv(viewersAtFirst * lateNanos, ALL_IN_A_SECOND_NANOS);
     long forTrouble = Math.max(forLag, trouble.isOvertaken ? OVERTAKEN_PER_SECOND : 0);
     long wanted = forTrouble > 0 ? forTrouble : eveningPerSecond;
-    long budget = Math.max(FEW_PER_SECOND, spareNanos / ARRIVAL_NANOS);
+    long budget = Math.max(FEW_PER_SECOND, arrivalsPerSecond);
     return new Dismissals((int) Math.min(wanted, budget), forTrouble == 0, trouble.isSlow);
   }
 }

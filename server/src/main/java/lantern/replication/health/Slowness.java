@@ -36,6 +36,7 @@ final class Slowness {
   private final Streak starving = new Streak();
   private final Streak quick = new Streak();
   private boolean isOverworked;
+  private long starvedUntilNanos = Long.MIN_VALUE;
 
   Slowness(long nowNanos) {
     this.starved = new Evidence(CLEARLY_STARVED_NANOS, STARVED_FOR_NANOS, nowNanos);
@@ -56,6 +57,7 @@ final class Slowness {
     slowDisk.note(SLOW_DISK.excessNanos(waits.diskNanos(), median.diskNanos()), nowNanos);
     isOverworked = overworkedNanos > 0;
     starving.note(starvedNanos > 0, nowNanos);
+    if (starvedNanos > 0) starvedUntilNanos = nowNanos + RECOVERED_AFTER_NANOS;
     quick.note(!starving.holds() && !isOverworked, nowNanos);
   }
 
@@ -67,6 +69,10 @@ final class Slowness {
   /** It is short of processor time at this moment, and not only just after a pause. */
   boolean isLasting(long nowNanos) {
     return isOverworked || starving.hasLasted(LASTING_NANOS, nowNanos);
+  }
+
+  boolean wasStarvedLately(long nowNanos) {
+    return nowNanos < starvedUntilNanos;
   }
 
   boolean isOver(long nowNanos) {

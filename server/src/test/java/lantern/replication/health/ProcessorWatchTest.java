@@ -34,7 +34,13 @@ class ProcessorWatchTest implements ProcessorUse {
   @Test
   void norIsALongTurnBesideAnIdleProcessor() {
     play(60, 0.8, 0.8, 0);
-    assertShares(0, 1.2);
+    assertShares(0, 500);
+  }
+
+  @Test
+  void aBusyReplicaTakesOnlyTheViewersThatItHasTimeFor() {
+    play(0, 1.9, 0.3, 0);
+    assertShares(0, 200);
   }
 
   private void play(long lateMillis, double cores, double coreThread, double queued) {
@@ -50,9 +56,9 @@ class ProcessorWatchTest implements ProcessorUse {
     }
   }
 
-  private void assertShares(double withheld, double spareCores) {
+  private void assertShares(double withheld, int arrivals) {
     assertEquals(withheld, watch.allotment().withheldNanos() / 1e9, 0.01);
-    assertEquals(spareCores, watch.allotment().spareNanos() / 1e9, 0.01);
+    assertEquals(arrivals, watch.allotment().arrivalsPerSecond(), 1);
   }
 
   @Override

@@ -13,14 +13,14 @@ class SheddingTest {
 
   @Test
   void viewersGoInProportionToTheirLagAndStayOnceItHasAnswered() {
-    assertEquals(new Dismissals(1000, false, true), whenLate(50, 10_000, 30));
-    assertEquals(2000, whenLate(100, 8000, 30).viewersPerSecond());
-    assertEquals(0, whenLate(0, 7000, 30).viewersPerSecond());
+    assertEquals(new Dismissals(1000, false, true), whenLate(50, 10_000, 15_000));
+    assertEquals(2000, whenLate(100, 8000, 15_000).viewersPerSecond());
+    assertEquals(0, whenLate(0, 7000, 15_000).viewersPerSecond());
   }
 
   @Test
   void noFasterThanTheNeighboursHaveTimeFor() {
-    assertEquals(1500, whenLate(5000, 10_000, 3).viewersPerSecond());
+    assertEquals(1500, whenLate(5000, 10_000, 1500).viewersPerSecond());
     assertEquals(50, whenLate(5000, 10_000, 0).viewersPerSecond());
   }
 
@@ -35,14 +35,14 @@ class SheddingTest {
     assertEquals(0, whenWell(OptionalLong.empty(), 69).viewersPerSecond());
   }
 
-  private Dismissals whenLate(long millis, long viewers, int spareCores) {
+  private Dismissals whenLate(long millis, long viewers, int arrivals) {
     var trouble = new Shedding.Trouble(MILLISECONDS.toNanos(millis), false, true);
     return shedding.decide(
-        trouble, viewers, OptionalLong.empty(), 40, SECONDS.toNanos(spareCores), 0);
+        trouble, viewers, OptionalLong.empty(), 40, arrivals, 0);
   }
 
   private Dismissals whenWell(OptionalLong mean, int second) {
     var none = new Shedding.Trouble(0, false, false);
-    return shedding.decide(none, 300, mean, 3, SECONDS.toNanos(2), SECONDS.toNanos(second));
+    return shedding.decide(none, 300, mean, 3, 1000, SECONDS.toNanos(second));
   }
 }
