@@ -183,15 +183,22 @@ export class Edges {
     ];
     const port = this.replica.clientPort;
     const { scheme, trust } = transportTo(port);
-    for (const [question, bytes, binary, expected] of cases) {
+    const ways = cases.flatMap((one) =>
+      [false, { threshold: 0 }].map((way) => [way, ...one] as const),
+    );
+    for (const [perMessageDeflate, question, bytes, binary, expected] of ways) {
       const headers = { authorization: `Bearer ${TOKEN}` };
-      const socket = new WebSocket(`${scheme}://127.0.0.1:${port}/v1/ws`, { headers, ...trust });
+      const socket = new WebSocket(`${scheme}://127.0.0.1:${port}/v1/ws`, {
+        headers,
+        perMessageDeflate,
+        ...trust,
+      });
       socket.on('open', () => socket.send(bytes, { binary })).on('error', () => socket.terminate());
       const closed = new Promise((resolve) => socket.on('close', resolve));
       note(
         this.run,
         'input',
-        question,
+        perMessageDeflate ? `${question}, deflated` : question,
         expected,
         await Promise.race([closed, sleep(ANSWER_MS, 'still open')]),
       );

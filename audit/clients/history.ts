@@ -9,7 +9,8 @@ export async function readHistory(run: Run, replica: Node, query: Query): Promis
   const { topic, cursor, limit } = query;
   const search = new URLSearchParams({ topic, limit: `${limit}`, ...(cursor && { cursor }) });
   const at = now();
-  const { status, text } = await request(replica.clientPort, `/v1/history?${search}`);
+  const headers = { 'accept-encoding': run.reads.length % 2 ? 'gzip' : 'identity' };
+  const { status, text } = await request(replica.clientPort, `/v1/history?${search}`, { headers });
   const read: Read = { ...query, replica: replica.id, at, until: now(), status };
   if (status === 200) {
     const page: Page = JSON.parse(text);

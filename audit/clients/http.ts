@@ -1,4 +1,5 @@
 import type { IncomingHttpHeaders } from 'node:http';
+import { gunzipSync } from 'node:zlib';
 import { TOKEN } from './tokens.ts';
 import { transportTo } from './transport.ts';
 
@@ -34,7 +35,9 @@ export function request(port: number, path: string, options: Options = {}): Prom
       response.on('data', (chunk) => chunks.push(chunk));
       response.on('error', fail);
       response.on('end', () => {
-        const text = Buffer.concat(chunks).toString();
+        const bytes = Buffer.concat(chunks);
+        const isZipped = response.headers['content-encoding'] === 'gzip';
+        const text = (isZipped ? gunzipSync(bytes) : bytes).toString();
         resolve({ status: response.statusCode ?? 0, headers: response.headers, text });
       });
     });

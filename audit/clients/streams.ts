@@ -36,9 +36,14 @@ export function openSocket(
   messages: object[],
   listener: Listener,
   headers: Record<string, string> = {},
+  perMessageDeflate = true,
 ): Stream & { send(message: object): void } {
   const { scheme, trust } = transportTo(port);
-  const socket = new WebSocket(`${scheme}://127.0.0.1:${port}/v1/ws`, { headers, ...trust });
+  const socket = new WebSocket(`${scheme}://127.0.0.1:${port}/v1/ws`, {
+    headers,
+    perMessageDeflate,
+    ...trust,
+  });
   const send = (message: object) => socket.send(JSON.stringify(message));
   socket.on('open', () => messages.forEach(send));
   socket.on('message', (text) => listener(parseFrame(text.toString())));

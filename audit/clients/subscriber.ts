@@ -13,6 +13,9 @@ import type { Address } from './transport.ts';
  */
 export type Habit = 'steady' | 'roaming' | 'slow' | 'viewer' | 'trickling' | 'sipping' | 'stalled';
 
+/** These must fill their sockets, with events whose filler would compress to nothing. */
+const PLAIN_HABITS: Habit[] = ['trickling', 'sipping', 'stalled'];
+
 const SLOW_HABITS: Habit[] = ['slow', 'trickling', 'sipping', 'stalled'];
 
 /** The least and the most that these rest after an event. */
@@ -22,6 +25,8 @@ const RESTS_MS: Partial<Record<Habit, [number, number]>> = {
 };
 
 const LONGEST_ABSENCE_MS = 16_000;
+
+let socketsOpened = 0;
 
 export class Subscriber {
   readonly #cursors = new Map<string, string>();
@@ -114,9 +119,10 @@ export class Subscriber {
     const port = replica.clientPort;
     if (transport === 'sse') return openEvents(port, asks, TOKEN, listener);
     const subscribes = asks.map((ask) => ({ type: 'subscribe', ...ask }));
+    const deflates = !PLAIN_HABITS.includes(this.habit) && socketsOpened++ % 2 === 0;
     return this.random.percent(50)
-      ? openSocket(port, subscribes, listener, { authorization: `Bearer ${TOKEN}` })
-      : openSocket(port, [{ type: 'auth', token: TOKEN }, ...subscribes], listener);
+      ? openSocket(port, subscribes, listener, { authorization: `Bearer ${TOKEN}` }, deflates)
+      : openSocket(port, [{ type: 'auth', token: TOKEN }, ...subscribes], listener, {}, deflates);
   }
 
   #follow(frame: Frame): void {

@@ -1,5 +1,5 @@
 import { request } from '../clients/http.ts';
-import { Widget } from '../clients/widget.ts';
+import { dataOf, Widget } from '../clients/widget.ts';
 import { note } from '../record.ts';
 import { FAILOVER_MS, type Stage } from '../stage.ts';
 import { each, eventually, sleep } from '../wait.ts';
@@ -15,7 +15,7 @@ const STORES_MS = 120_000;
 export async function playValues(stage: Stage): Promise<void> {
   const { all, faults, nodes, random, run } = stage;
   const store = async (topic: string, seq: number, keep?: string) => {
-    const body = JSON.stringify({ topic, data: seq, seq, keep });
+    const body = JSON.stringify({ topic, data: JSON.parse(dataOf(seq)), seq, keep });
     // A publish that names its number is stored once, however often it is sent.
     const isStored = await eventually(STORES_MS, async () => {
       const { status } = await request(random.pick(nodes).clientPort, '/v1/publish', { body });
@@ -69,6 +69,13 @@ export async function playValues(stage: Stage): Promise<void> {
   });
   await through('disks are replaced', () =>
     each(faults.frail, (replica) => faults.damage(replica, ['empty disk'])),
+  );
+  note(
+    run,
+    'staging',
+    'widgets were sent deltas',
+    true,
+    busy.some(({ deltas }) => deltas > 0),
   );
   for (const widget of busy) widget.close();
 }

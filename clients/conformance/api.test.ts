@@ -9,8 +9,11 @@ import { after, before, type TestContext, test } from 'node:test';
 import asyncapi from '@asyncapi/specs';
 import { Validator } from '@seriousme/openapi-schema-validator';
 import { Ajv } from 'ajv';
+import { Publisher } from 'lantern-client';
 import WebSocket from 'ws';
 import { Cluster, signToken, until } from '../test/cluster.ts';
+import { RawSocket } from '../test/people.ts';
+import { Queues } from '../test/queues.ts';
 import { range } from '../typescript/test/fakes.ts';
 import { Adapter, outcomes } from './adapter.ts';
 import { ApiCheck, readApiFile } from './api-files.ts';
@@ -151,6 +154,21 @@ test('a tour of the API', async (t) => {
     return check.unseen.size === 0;
   }).catch(() => {});
   deepEqual([...check.mismatches, ...check.unseen], []);
+});
+
+test('deltas and gzipped history match the files', async (t) => {
+  const [address, topic, token] = [await proxied(t, 'lisbon'), 'lisbon/acme/large', tokenWith({})];
+  const [publisher, queues] = [new Publisher({ addresses: [address], token }), new Queues()];
+  const socket = new RawSocket(t, address, token, { type: 'watch', topic, delta: true });
+  await until('a delta comes', async () => {
+    await publisher.publishJson(topic, queues.next());
+    return socket.all('value').some(({ delta }) => delta);
+  });
+  const headers = { authorization: `Bearer ${token}` };
+  const page = await fetch(`${address}/v1/history?topic=${topic}&last=1`, { headers });
+  equal(page.headers.get('content-encoding'), 'gzip');
+  equal((await page.json()).events.length, 1);
+  deepEqual([...check.mismatches], []);
 });
 
 test('the check notices a field that the files lack', () => {

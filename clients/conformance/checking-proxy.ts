@@ -7,8 +7,9 @@ import {
 } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { createInterface } from 'node:readline';
-import { text } from 'node:stream/consumers';
+import { buffer, text } from 'node:stream/consumers';
 import type { TestContext } from 'node:test';
+import { gunzipSync } from 'node:zlib';
 import { WebSocket, WebSocketServer } from 'ws';
 import type { ApiCheck } from './api-files.ts';
 
@@ -56,9 +57,11 @@ async function relay(url: URL, from: IncomingMessage, to: ServerResponse, check:
     answer.headers['content-type']?.split(';')[0],
   ];
   to.writeHead(status, answer.headers);
-  const response = type === 'application/json' ? await text(answer) : undefined;
+  const body = type === 'application/json' ? await buffer(answer) : undefined;
+  const isZipped = body && answer.headers['content-encoding'] === 'gzip';
+  const response = (isZipped ? gunzipSync(body) : body)?.toString();
   check.exchange({ method, url, status, type, request, response });
-  if (response !== undefined) return void to.end(response);
+  if (body) return void to.end(body);
   if (type === 'text/event-stream') {
     createInterface(answer)
       .on('line', (line) => line.startsWith('data:') && check.frame('sendOnStream', line.slice(5)))

@@ -3,6 +3,8 @@
 import { deepEqual, equal } from 'node:assert/strict';
 import { after, before, test } from 'node:test';
 import { Cluster, until } from '../test/cluster.ts';
+import { startLink } from '../test/link.ts';
+import { Queues } from '../test/queues.ts';
 import { range } from '../typescript/test/fakes.ts';
 import { Adapter, outcomes, type Report } from './adapter.ts';
 import { ApiCheck } from './api-files.ts';
@@ -21,7 +23,7 @@ before(async () => {
 });
 after(() => Promise.all([cluster.stop(), ...running.map(({ adapter }) => adapter.stop())]));
 
-for (const [index, { name }] of LIBRARIES.entries()) {
+for (const [index, { name, cannotDeflate }] of LIBRARIES.entries()) {
   test(`${name} publishes, delivers and watches whatever a replica accepts`, async (t) => {
     const settings = { addresses: cluster.addresses('lisbon'), token: cluster.token(3_600) };
     const client = (running[index] as { adapter: Adapter }).adapter.open(t, settings);
@@ -33,6 +35,29 @@ for (const [index, { name }] of LIBRARIES.entries()) {
         await seen.close();
       }
     }
+  });
+
+  test(`${name} gets large events and values whole, in few bytes if it can`, async (t) => {
+    const { adapter } = running[index] as { adapter: Adapter };
+    const [direct, token] = [cluster.addresses('lisbon'), cluster.token(3_600)];
+    const link = await startLink(t, direct[0] as string);
+    const writer = adapter.open(t, { addresses: direct, token });
+    const [topic, queues, sent] = [`lisbon/${name}/large`, new Queues(), [] as string[]];
+    const events = adapter
+      .open(t, { addresses: [link.address], token })
+      .subscribe(topic, { cursor: '0' });
+    const values = writer.watch(topic);
+    while (sent.length < 10) {
+      const json = queues.next();
+      deepEqual(await outcomes([writer.publish(topic, json)]), [sent.push(json)]);
+      await until('the value is shown', () => values.all.at(-1)?.json === json);
+    }
+    await events.outline(sent.length);
+    deepEqual(
+      events.all.map(({ json }) => json),
+      sent,
+    );
+    equal(link.bytes < sent.join('').length / 2, !cannotDeflate, `${link.bytes} bytes`);
   });
 }
 

@@ -11,6 +11,8 @@ export interface Library {
   command(): Promise<string[]>;
   /** It makes tokens, so its adapter takes `sign`. */
   signs?: true;
+  /** Its platform's WebSocket cannot, or it uses none. */
+  cannotDeflate?: true;
   /** The scripted cases, for a variant of a library that does not need them all. */
   cases?: Cases;
 }
@@ -21,7 +23,12 @@ const PYTHON = ['scripts/python', 'clients/conformance/adapters/python.py'];
 const ALL: Library[] = [
   { name: 'typescript', command: async () => TYPESCRIPT },
   // The scripted server has no event streams.
-  { name: 'typescript-streams', command: async () => [...TYPESCRIPT, 'streams'], cases: {} },
+  {
+    name: 'typescript-streams',
+    command: async () => [...TYPESCRIPT, 'streams'],
+    cases: {},
+    cannotDeflate: true,
+  },
   { name: 'python', command: async () => PYTHON, signs: true },
   {
     name: 'python-blocking',
@@ -36,6 +43,7 @@ const ALL: Library[] = [
       return [...java, '-XX:TieredStopAtLevel=1', 'clients/conformance/adapters/JavaAdapter.java'];
     },
     signs: true,
+    cannotDeflate: true,
   },
   {
     name: 'go',

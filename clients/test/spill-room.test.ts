@@ -36,7 +36,10 @@ test("one project's stalled readers do not stop another's publishes", async (t) 
 
   for (let round = 0; round < READERS_PER_TOPIC; round++) {
     for (const topic of topics) {
-      const reader = new WebSocket(`${address}/v1/ws`, { handshakeTimeout: 10_000 });
+      const reader = new WebSocket(`${address}/v1/ws`, {
+        handshakeTimeout: 10_000,
+        perMessageDeflate: false,
+      });
       readers.push(reader.on('error', () => {}));
       await once(reader, 'open');
       reader.pause();

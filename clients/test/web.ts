@@ -20,10 +20,15 @@ export async function launchChromium(t: TestContext, options: LaunchOptions = {}
 
 /**
  * Opens a page in the Firefox named by `FIREFOX`, or else the one on the PATH. Playwright drives only
- * its own build, so the page must report to its site by itself.
+ * its own build, so the page must report to its site by itself. `files` go in its profile.
  */
-export async function openInFirefox(t: TestContext, url: string): Promise<void> {
+export async function openInFirefox(
+  t: TestContext,
+  url: string,
+  files: Record<string, string> = {},
+): Promise<void> {
   const profile = mkdtempSync(join(tmpdir(), 'lantern-firefox-'));
+  for (const [name, text] of Object.entries(files)) writeFileSync(join(profile, name), text);
   // Loopback is never proxied. Whatever else Firefox fetches by itself goes to the site, and ends there.
   const { hostname, port } = new URL(url);
   const preferences = {

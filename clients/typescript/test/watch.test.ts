@@ -1,5 +1,6 @@
 import { deepEqual, equal, throws } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
+import { createStringDelta } from 'fossil-delta';
 import type { WatchOptions } from '../src/index.ts';
 import {
   event,
@@ -232,3 +233,54 @@ test('a hidden tab pauses a watch only if all its watchers agree, and is not liv
   socket.say(watching(9), value(9), LIVE);
   deepEqual(shown, ['catching_up', 1, 'live', 'catching_up', 9, 'live']);
 });
+
+const table = (open: number) =>
+  `{"big":9007199254740993,"name":"é 李 🏮 \\"q\\"","rest":"${'row '.repeat(30)}","open":${open}}`;
+const whole = (seq: number) =>
+  `{"type":"value","topic":"${TOPIC}","epoch":"e","seq":${seq},"data":${table(seq)}}`;
+const delta = (base: number, seq: number, more = {}) => ({
+  ...{ type: 'value', topic: TOPIC, epoch: 'e', seq, base },
+  delta: createStringDelta(table(base), table(seq)),
+  ...more,
+});
+
+test('deltas give the exact text, whatever a watcher has done to the last value', async (t) => {
+  const { lantern, accepted, widget } = watched(t);
+  const texts: string[] = [];
+  lantern.watch<{ open?: number }>(TOPIC, {
+    ...widget,
+    onValue({ seq, data, json }) {
+      texts.push(data.open === seq ? json : 'wrong');
+      delete data.open;
+    },
+  });
+  (await accepted()).say(watching(1), whole(1), delta(1, 20), delta(20, 300));
+  deepEqual(texts, [1, 20, 300].map(table));
+});
+
+for (const [doubt, frame] of Object.entries({
+  'another base': delta(1, 3, { base: 2 }),
+  'another epoch': delta(1, 3, { epoch: 'f' }),
+  'a wrong checksum': delta(1, 3, { delta: delta(1, 3).delta.replace(/3(}.*)$/, '4$1') }),
+  'a delta that is cut short': delta(1, 3, { delta: delta(1, 3).delta.slice(0, -1) }),
+  'a delta that is no string': delta(1, 3, { delta: null }),
+})) {
+  test(`after ${doubt}, a watch shows nothing of it and asks for whole values`, async (t) => {
+    const { lantern, accepted, shown, states, widget } = watched(t);
+    lantern.watch(TOPIC, widget);
+    const socket = await accepted();
+    socket.requests();
+    socket.say(watching(1), LIVE, whole(1), frame, delta(1, 4));
+    deepEqual(socket.requests(), [
+      UNSUBSCRIBE,
+      { type: 'watch', topic: TOPIC, cursor: 'e-1', every_ms: 0 },
+    ]);
+    equal(states.at(-1), 'catching_up');
+    socket.say(UNSUBSCRIBED, watching(5), whole(5));
+    deepEqual(
+      shown,
+      [1, 5].map((seq) => JSON.parse(table(seq))),
+    );
+    equal(states.at(-1), 'live');
+  });
+}
