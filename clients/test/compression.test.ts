@@ -140,7 +140,7 @@ test("a busy widget of 19 kB costs under 3 kB a second, and the manual's program
   const change = () => publisher.publishJson(topic, sent[sent.push(queues.next()) - 1] as string);
 
   const link = await startLink(t, addresses.at(-1) as string);
-  const lantern = new Lantern({ addresses: [link.address], token, WebSocket });
+  const lantern = new Lantern({ addresses: [link.address], token, WebSocket, onError() {} });
   t.after(() => lantern.close());
   const shown: { seq: number; json: string }[] = [];
   lantern.watch(topic, { everyMs: 250, onValue: (value) => shown.push(value), onNoValue() {} });

@@ -40,6 +40,24 @@ class WatchingTest {
     assertTrue(world.viewers.stream().allMatch(Viewer::hasEverything));
   }
 
+  @Test
+  void deltasRebuildEveryValueThroughFaults() {
+    world.author.fields = 20;
+    world.author.resets = true;
+    world.author.start(MILLISECONDS.toNanos(30));
+    watchEverywhere(WatchPace.AT_ONCE);
+    watchEverywhere(WatchPace.QUARTER_SECOND);
+    for (var machine : world.machines) {
+      world.runFor(ofSeconds(1));
+      machine.kill().start();
+    }
+    world.author.stop();
+    world.runFor(ofSeconds(10));
+
+    assertTrue(world.viewers.stream().allMatch(Viewer::hasEverything));
+    assertTrue(world.counts.get("deltas delivered") > 100);
+  }
+
   private void watchEverywhere(WatchPace pace) {
     for (var host : world.hosts()) world.watch(world.topics, List.of(host), pace);
   }

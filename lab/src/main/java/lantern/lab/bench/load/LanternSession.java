@@ -139,7 +139,10 @@ abstract sealed class LanternSession extends ViewerSession {
 
     private static final long CLOCK_HOLDS_MICROS = 60 * Crew.MICROS_A_SECOND;
 
-    private final WebSocketTransport socket = WebSocketTransport.offeringDeflate(this);
+    private final WebSocketTransport socket =
+        viewer.crew.workload.viewers().deflate()
+            ? WebSocketTransport.offeringDeflate(this)
+            : new WebSocketTransport(this, null);
 
     /** 0 while no round trip is under way. */
     private long askedMicros;

@@ -34,9 +34,6 @@ public final class WebSocketTransport extends HttpTransport {
   private static final String DEFLATE_OFFER =
       "sec-websocket-extensions: permessage-deflate; client_max_window_bits\r\n";
 
-  private static final String DEFLATE_ANSWER =
-      "permessage-deflate; server_no_context_takeover; client_no_context_takeover";
-
   private final @Nullable String subprotocol;
   private boolean offersDeflate;
   private boolean deflates;
@@ -72,7 +69,7 @@ public final class WebSocketTransport extends HttpTransport {
   boolean agreed(String status, Map<String, String> headers) {
     String extension = headers.get("sec-websocket-extensions");
     deflates = extension != null;
-    if (deflates && !(offersDeflate && DEFLATE_ANSWER.equals(extension))) return false;
+    if (deflates && !(offersDeflate && takesOverNoContext(extension))) return false;
     try {
       byte[] hash =
           MessageDigest.getInstance("SHA-1").digest((key + ACCEPT_SUFFIX).getBytes(US_ASCII));
@@ -81,6 +78,11 @@ public final class WebSocketTransport extends HttpTransport {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-1", e);
     }
+  }
+
+  private static boolean takesOverNoContext(String extension) {
+    return extension.contains("server_no_context_takeover")
+        && extension.contains("client_no_context_takeover");
   }
 
   /** A frame for each, in one write. */

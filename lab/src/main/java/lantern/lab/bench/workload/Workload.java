@@ -53,6 +53,7 @@ public record Workload(
       double switchesPerS,
       int roundTripS,
       int heartbeatS,
+      boolean deflate,
       boolean poll) {
     public Viewers {
       require(count >= 0 && topicsEach >= 1, "viewers need count >= 0 and topics_each >= 1");

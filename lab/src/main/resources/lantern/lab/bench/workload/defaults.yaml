@@ -3,7 +3,7 @@ seed: 1
 region_weights: []
 topics: 1000
 projects: 1
-viewers: {count: 100, topics_each: 3, skew: 0.6, sse_share: 0, reconnects_per_s: 0, switches_per_s: 0, round_trip_s: 5, heartbeat_s: 2, poll: false}
+viewers: {count: 100, topics_each: 3, skew: 0.6, sse_share: 0, reconnects_per_s: 0, switches_per_s: 0, round_trip_s: 5, heartbeat_s: 2, deflate: true, poll: false}
 publish: {rate: 1000, skew: 0.6, keys: true, array: 1, linger_ms: 0, connections: 64, give_up_ms: 0, tries: 5}
 payloads:
   - {kind: edit, bytes: 400, weight: 1}

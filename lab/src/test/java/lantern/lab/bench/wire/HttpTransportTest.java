@@ -3,6 +3,7 @@ package lantern.lab.bench.wire;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,6 +16,8 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import io.netty.handler.codec.http.websocketx.extensions.WebSocketServerExtensionHandler;
+import io.netty.handler.codec.http.websocketx.extensions.compression.PerMessageDeflateServerExtensionHandshaker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +85,44 @@ class HttpTransportTest implements HttpTransport.Ends {
         assertEquals(text, frame.text());
         frame.release();
       }
+    }
+  }
+
+  @Test
+  void textsAreDeflatedBothWaysIfTheServerAgrees() throws IOException {
+    var server = new EmbeddedChannel(new HttpServerCodec(), new HttpObjectAggregator(1024));
+    var config = WebSocketServerProtocolConfig.newBuilder().allowExtensions(true).build();
+    var deflate = new PerMessageDeflateServerExtensionHandshaker(6, false, 15, true, true, 0);
+    server
+        .pipeline()
+        .addLast(
+            new WebSocketServerExtensionHandler(deflate),
+            new WebSocketServerProtocolHandler(config));
+    // Netty takes over no context only if it is asked not to.
+    String more = "client_no_context_takeover; server_no_context_takeover";
+    out =
+        bytes ->
+            server.writeInbound(
+                Unpooled.copiedBuffer(
+                    new String(bytes, ISO_8859_1).replace("client_max_window_bits", more),
+                    ISO_8859_1));
+    var socket = WebSocketTransport.offeringDeflate(this);
+    socket.request("a.example", "/");
+    var texts = List.of("a".repeat(65_000), "a".repeat(65_000), "{\"b\":1}", "{\"b\":1}");
+    texts.forEach(text -> server.writeAndFlush(new TextWebSocketFrame(text)));
+    var wire = new StringBuilder();
+    for (ByteBuf next = server.readOutbound(); next != null; next = server.readOutbound()) {
+      wire.append(next.toString(ISO_8859_1));
+      next.release();
+    }
+
+    assertTrue(wire.length() < 1000);
+    assertEquals(texts, feed(socket, wire.toString(), 7).subList(1, 5));
+    socket.sendTexts(texts);
+    for (String text : texts) {
+      TextWebSocketFrame frame = server.readInbound();
+      assertEquals(text, frame.text());
+      frame.release();
     }
   }
 
