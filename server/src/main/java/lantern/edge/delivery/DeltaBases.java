@@ -18,6 +18,12 @@ final class DeltaBases {
   /** Watchers at the slowest pace wake in 50 groups, and each group may hold another value. */
   static final int MAX_A_TOPIC = 64;
 
+  /** Deltas take time by their own size, so this keeps them to about a tenth of the thread. */
+  static final int WORK_BYTES_A_TICK = 200_000;
+
+  /** A delta for this many watchers repays the work, whatever has been done in this tick. */
+  static final int CROWD = 32;
+
   private static final int OVERHEAD_BYTES = 640;
 
   /** One value, shared by the watchers that hold it. */
@@ -43,9 +49,11 @@ final class DeltaBases {
     Frame.@Nullable Delta deltaTo(Frame.Value next) {
       if (value == null || !value.at().epoch().equals(next.at().epoch())) return null;
       if (triedSeq == next.at().seq()) return delta;
+      if (workBytes >= WORK_BYTES_A_TICK && holders < CROWD) return null;
       triedSeq = next.at().seq();
       int maxBytes = Math.min(value.data().length, next.data().length) / 2;
       byte[] text = FossilDelta.between(value.data(), next.data(), maxBytes);
+      workBytes += (text == null ? maxBytes : text.length) + next.data().length / 64;
       delta = text == null ? null : new Frame.Delta(feed.topic, next.at(), value.at().seq(), text);
       return delta;
     }
@@ -70,6 +78,11 @@ final class DeltaBases {
 
   private long maxBytes;
   private long bytes;
+  private long workBytes;
+
+  void tick() {
+    workBytes = 0;
+  }
 
   void setMaxBytes(long most) {
     maxBytes = most;

@@ -20,6 +20,9 @@ final class FossilDelta {
   /** Most edits change a word or a number, so the base is first searched where the edit began. */
   private static final int NEAR_BYTES = 16;
 
+  /** That search is made only so many bytes apart. A match grows backwards over what it skipped. */
+  private static final int NEAR_STRIDE_BYTES = 8;
+
   /** A shorter match may be of some other row's field names. */
   private static final int SURE_BYTES = 64;
 
@@ -64,8 +67,10 @@ final class FossilDelta {
     put('"');
     putNumber(target.length, '\\');
     put('n');
-    for (int at = 0; at + BLOCK_BYTES <= target.length; at = tryCopy(at) ? written : at + 1) {
+    for (int at = 0; at + BLOCK_BYTES <= target.length; ) {
       if (length + at - written > out.length) return null;
+      // Steps lengthen through new text. Odd ones still meet the start of some block.
+      at = tryCopy(at) ? written : at + ((at - written) / 128 | 1);
     }
     insertUpTo(target.length);
     putNumber(checksum(), ';');
@@ -76,7 +81,8 @@ final class FossilDelta {
   private boolean tryCopy(int at) {
     matchBytes = 0;
     consider(at, at + shift);
-    for (int by = 1; by <= NEAR_BYTES && at - written <= NEAR_BYTES; by++) {
+    boolean isNear = at - written <= 4 * NEAR_BYTES && (at - written) % NEAR_STRIDE_BYTES == 1;
+    for (int by = 1; isNear && by <= NEAR_BYTES && matchBytes < SURE_BYTES; by++) {
       consider(at, at + shift + by);
       consider(at, at + shift - by);
     }

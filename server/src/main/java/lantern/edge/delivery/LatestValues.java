@@ -98,6 +98,7 @@ public final class LatestValues {
   }
 
   void tick(long nowNanos) {
+    bases.tick();
     while (!recent.isEmpty() && nowNanos - recent.firstEntry().getValue().atNanos > AGE_NANOS) {
       forget(recent.firstEntry().getKey());
     }

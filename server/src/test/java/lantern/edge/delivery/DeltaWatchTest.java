@@ -109,6 +109,30 @@ final class DeltaWatchTest {
     assertEquals(0, scene.delivery.values.bases.bytes());
   }
 
+  @Test
+  void pastATicksWorkOnlyCrowdsGetDeltas() {
+    var watchers = new ArrayList<>(List.of(watch()));
+    for (int spent = 0; spent < DeltaBases.WORK_BYTES_A_TICK; spent += 9_000) {
+      byte[] unlike = String.valueOf(spent / 9_000 % 10).repeat(19_000).getBytes(UTF_8);
+      scene.topics.publish(TOPIC, unlike);
+      scene.settle();
+    }
+    assertEquals(List.of("value", "value"), kindsOfTwoChanges(watchers.getFirst()));
+    while (watchers.size() < DeltaBases.CROWD) watchers.add(watch());
+    assertEquals(List.of("delta", "delta"), kindsOfTwoChanges(watchers.getFirst()));
+
+    while (watchers.size() > 1) watchers.removeLast().session.close();
+    scene.pass(100);
+    assertEquals(List.of("delta", "delta"), kindsOfTwoChanges(watchers.getFirst()));
+  }
+
+  private List<String> kindsOfTwoChanges(Scene.Reader watcher) {
+    watcher.take();
+    change();
+    change();
+    return watcher.take().stream().map(it -> it.substring(0, it.indexOf(' '))).toList();
+  }
+
   private void change() {
     newest = board.next();
     scene.topics.publish(TOPIC, newest);
