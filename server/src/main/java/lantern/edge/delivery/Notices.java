@@ -16,7 +16,13 @@ final class Notices {
   private static final int MAX_EACH = 16;
   private static final int SESSION_BYTES = 128;
 
-  private final SequencedMap<Session, List<SessionReport.Notice>> bySession = new LinkedHashMap<>();
+  /** One session's, the oldest first. */
+  private static final class Own {
+    final List<SessionReport.Notice> notices = new ArrayList<>(4);
+    long bytes = SESSION_BYTES;
+  }
+
+  private final SequencedMap<Session, Own> bySession = new LinkedHashMap<>();
   private final long maxBytes;
   private long bytes;
 
@@ -24,57 +30,65 @@ final class Notices {
     this.maxBytes = maxBytes;
   }
 
-  /** Takes any frame that a session is sent. */
+  /** Takes any frame that a session is sent, but for a status that only repeats the last. */
   void see(Session session, Frame frame, long nowNanos) {
     if (isNotable(session, frame)) add(session, new SessionReport.Told(frame, nowNanos));
   }
 
   void add(Session session, SessionReport.Notice notice) {
-    var own = new ArrayList<>(of(session));
-    forget(session);
+    Own own = bySession.get(session);
+    if (own == null) own = new Own();
+    else bytes -= own.bytes;
     // A client that keeps asking in vain would otherwise push out all else.
-    if (notice instanceof SessionReport.Told(Frame.Failure failure, _)) {
-      own.removeIf(it -> it instanceof SessionReport.Told told && told.frame().equals(failure));
-    }
-    if (own.size() == MAX_EACH) own.removeFirst();
-    own.add(notice);
-    bySession.put(session, own);
-    bytes += heapBytes(own);
+    if (notice instanceof SessionReport.Told(Frame.Failure failure, _)) removeSame(failure, own);
+    if (own.notices.size() == MAX_EACH) own.bytes -= own.notices.removeFirst().heapBytes();
+    own.notices.add(notice);
+    own.bytes += notice.heapBytes();
+    bySession.putLast(session, own);
+    bytes += own.bytes;
     while (bytes > maxBytes) forget(bySession.firstEntry().getKey());
   }
 
   /** The oldest first. The list never changes. */
   List<SessionReport.Notice> of(Session session) {
-    return bySession.isEmpty() ? List.of() : bySession.getOrDefault(session, List.of());
+    return List.copyOf(keptOf(session));
   }
 
   void forget(Session session) {
     var own = bySession.isEmpty() ? null : bySession.remove(session);
-    if (own != null) bytes -= heapBytes(own);
+    if (own != null) bytes -= own.bytes;
+  }
+
+  private List<SessionReport.Notice> keptOf(Session session) {
+    var own = bySession.isEmpty() ? null : bySession.get(session);
+    return own == null ? List.of() : own.notices;
+  }
+
+  private static void removeSame(Frame.Failure failure, Own own) {
+    for (int i = own.notices.size() - 1; i >= 0; i--) {
+      if (own.notices.get(i) instanceof SessionReport.Told told && told.frame().equals(failure)) {
+        own.bytes -= own.notices.remove(i).heapBytes();
+      }
+    }
   }
 
   private boolean isNotable(Session session, Frame frame) {
     if (frame instanceof Frame.Status status)
-      return status.state() != lastState(session, status.home());
+      return status.state() != Frame.State.LIVE || isNotedAsLate(session, status.home());
     if (frame instanceof Frame.Failure it) return it.topic() == null || isShort(it.topic());
     return frame instanceof Frame.Reset;
   }
 
-  private Frame.State lastState(Session session, Region home) {
-    for (var notice : of(session).reversed()) {
+  private boolean isNotedAsLate(Session session, Region home) {
+    for (var notice : keptOf(session).reversed()) {
       if (notice instanceof SessionReport.Told(Frame.Status it, _) && it.home().equals(home))
-        return it.state();
+        return it.state() != Frame.State.LIVE;
     }
-    return Frame.State.LIVE;
+    return false;
   }
 
   private static boolean isShort(String topic) {
     return topic.length() <= 2 * Topic.MAX_BYTES;
   }
 
-  private static long heapBytes(List<SessionReport.Notice> notices) {
-    long sum = SESSION_BYTES;
-    for (var notice : notices) sum += notice.heapBytes();
-    return sum;
-  }
 }

@@ -31,6 +31,9 @@ final class OwedSeals {
   private final List<Holding> holdings = new ArrayList<>(1);
   private long renewAtNanos;
 
+  /** False only if no holding is owed, which spares a look at each. */
+  private boolean mayOwe = true;
+
   OwedSeals(SealDesk desk, List<Shown> shown, Statuses statuses, long nowNanos) {
     this.desk = desk;
     this.statuses = statuses;
@@ -40,6 +43,7 @@ final class OwedSeals {
   }
 
   void owe(Region home) {
+    mayOwe = true;
     for (var holding : holdings) {
       if (!holding.home.equals(home)) continue;
       holding.isOwed = true;
@@ -54,13 +58,24 @@ final class OwedSeals {
       renewAtNanos = nowNanos + RENEW_NANOS;
       statuses.forEachHome(this::owe);
     }
+    if (!mayOwe) return false;
     for (var holding : holdings) if (next(holding, user) != null) return true;
     return false;
   }
 
+  /** {@link #hasNews} is false before this moment, unless a seal is owed meanwhile. */
+  long quietUntilNanos(long nowNanos) {
+    return mayOwe ? nowNanos : renewAtNanos;
+  }
+
   void tell(@Nullable String user, Consumer<Frame> send) {
+    if (!mayOwe) return;
+    mayOwe = false;
     for (var holding : holdings) {
-      if (!(next(holding, user) instanceof Seal seal)) continue;
+      if (!(next(holding, user) instanceof Seal seal)) {
+        mayOwe |= holding.isOwed;
+        continue;
+      }
       holding.seal = seal;
       holding.isOwed = false;
       send.accept(new Frame.NewSeal(seal));

@@ -77,6 +77,11 @@ final class Paging {
     return wanting == null && pages == 0;
   }
 
+  /** Whether a turn that needs no page may go by without being noted here. */
+  boolean isAtRest() {
+    return isIdle() && owedBytes == 0 && !hadLastTurn;
+  }
+
   boolean hasPages() {
     return pages > 0;
   }
@@ -86,6 +91,7 @@ final class Paging {
   }
 
   void want(Subscription subscription) {
+    session.noteErrand();
     if (wanting == null) wanting = new PriorityQueue<>(8, BY_TICKET);
     if (subscription.ticket == NO_TICKET) subscription.ticket = (lastTicket += 2);
     wanting.add(subscription);

@@ -1,8 +1,10 @@
 package lantern.edge.delivery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -25,6 +27,9 @@ public final class Session extends Bag.Member {
 
   /** Reviews come every half second, so a ping goes at the one that is nearest to its time. */
   private static final long PING_EARLY_MILLIS = 450;
+
+  private static final long NOT_QUIET = -1;
+  private static final long LONGEST_QUIET_NANOS = SECONDS.toNanos(60);
 
   /** Whether frames can leave. */
   private enum Flow {
@@ -85,6 +90,19 @@ public final class Session extends Bag.Member {
   /** Its next turn also looks for a status or a ping to send. */
   private boolean awaitsReview;
 
+  /**
+   * False only while it has no request, held answer or page. Most turns and reviews then touch none
+   * of the objects that keep those, each of which would be a cache miss.
+   */
+  private boolean mayHaveErrands = true;
+
+  /** Some home was not live when it was last told. */
+  private boolean repeatsStatus;
+
+  // No status or seal is due before then, unless the count of homes' changes is another.
+  private long quietUntilNanos;
+  private long quietAtChange = NOT_QUIET;
+
   /** It was asked before any request that is waiting. */
   private boolean owesRoundTrip;
 
@@ -130,7 +148,7 @@ public final class Session extends Bag.Member {
 
   /** Says {@link Frame.Unsubscribed#ROUND_TRIP}. One that comes alone is not queued. */
   public void answerRoundTrip() {
-    if (owesRoundTrip || requests.size() > 0) say(Frame.Unsubscribed.ROUND_TRIP);
+    if (owesRoundTrip || hasRequests()) say(Frame.Unsubscribed.ROUND_TRIP);
     else owesRoundTrip = true;
     askForTurn();
   }
@@ -149,6 +167,7 @@ public final class Session extends Bag.Member {
     seals = new OwedSeals(desk, shown, statuses, delivery.nowNanos());
     var awaited = new AwaitedVerdicts(desk, delivery.feeds.freshness, shown, delivery.nowNanos());
     verdicts = awaited.review(userName(), delivery.nowNanos()) ? awaited : null;
+    quietAtChange = NOT_QUIET;
     requests.takeBack();
     if (requests.size() > 0) askForTurn();
   }
@@ -217,22 +236,36 @@ public final class Session extends Bag.Member {
   /** Looks, twice a second, for a reason to send a status, a seal or a ping. */
   void review(long nowNanos) {
     if (flow == Flow.BLOCKED) dropPages();
-    // A head that was fetched is kept only for as long as someone asks for it.
-    if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
-    if (held != null) held.isOverdue = true;
-    boolean hasSeals = seals != null && seals.hasNews(userName(), nowNanos);
-    boolean wasInDoubt = verdicts != null;
-    if (verdicts != null && !verdicts.review(userName(), nowNanos)) verdicts = null;
-    requests.takeBack();
-    if (behind > 0
-        || hasSeals
-        || wasInDoubt
-        || held != null
-        || statuses.hasNews(delivery.feeds.stateChanges(), nowNanos)
-        || isPingDue(nowNanos)) {
+    if (mayHaveErrands) reviewErrands();
+    if (mayHaveToTell(nowNanos) || behind > 0 || held != null || isPingDue(nowNanos)) {
       awaitsReview = true;
       askForTurn();
     }
+  }
+
+  private void reviewErrands() {
+    // A head that was fetched is kept only for as long as someone asks for it.
+    if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
+    if (held != null) held.isOverdue = true;
+    requests.takeBack();
+  }
+
+  /** Whether a status or a seal may be due. */
+  private boolean mayHaveToTell(long nowNanos) {
+    if (isQuiet(nowNanos)) return false;
+    boolean hasSeals = seals != null && seals.hasNews(userName(), nowNanos);
+    boolean wasInDoubt = verdicts != null;
+    if (verdicts != null && !verdicts.review(userName(), nowNanos)) verdicts = null;
+    long stateChanges = delivery.feeds.stateChanges();
+    if (hasSeals || wasInDoubt || statuses.hasNews(stateChanges, nowNanos)) return true;
+    quietAtChange = repeatsStatus ? NOT_QUIET : stateChanges;
+    quietUntilNanos =
+        seals == null ? nowNanos + LONGEST_QUIET_NANOS : seals.quietUntilNanos(nowNanos);
+    return false;
+  }
+
+  private boolean isQuiet(long nowNanos) {
+    return quietAtChange == delivery.feeds.stateChanges() && nowNanos - quietUntilNanos < 0;
   }
 
   /**
@@ -248,19 +281,24 @@ public final class Session extends Bag.Member {
   boolean takeTurn(long nowNanos) {
     if (!canSend()) return false;
     long sentBeforeNanos = lastSentNanos;
-    if (requests.size() > 0 && held == null && !awaitsReview && behind == 0)
-      held = new HeldAnswers();
+    if (hasRequests() && held == null && !awaitsReview && behind == 0) held = new HeldAnswers();
     if (owesRoundTrip) send(Frame.Unsubscribed.ROUND_TRIP);
     owesRoundTrip = false;
-    if (requests.size() > 0) subscriptions.answerRequests(nowNanos);
-    if (paging.beginTurn(nowNanos)) serveThoseWhoNeedPages(nowNanos);
+    if (hasRequests()) subscriptions.answerRequests(nowNanos);
+    if (mayHaveErrands && paging.beginTurn(nowNanos)) serveThoseWhoNeedPages(nowNanos);
     while (maySendDue() && hasRoom()) takeDue().serve(nowNanos);
     if (!goesOnHolding()) releaseHeld();
     // Frames that the client never sees must not put off its ping.
     if (outlet.isEmpty()) lastSentNanos = sentBeforeNanos;
     if (held == null) endTurn(nowNanos);
     flush();
+    if (mayHaveErrands)
+      mayHaveErrands = held != null || requests.sizeWithThoseAside() > 0 || !paging.isAtRest();
     return canSend() && hasMoreNow();
+  }
+
+  private boolean hasRequests() {
+    return mayHaveErrands && requests.size() > 0;
   }
 
   private void serveThoseWhoNeedPages(long nowNanos) {
@@ -272,11 +310,11 @@ public final class Session extends Bag.Member {
   }
 
   private boolean maySendDue() {
-    return hasDue() && !paging.holdsOthersBack();
+    return hasDue() && !(mayHaveErrands && paging.holdsOthersBack());
   }
 
   private boolean hasMoreNow() {
-    return maySendDue() || (requests.size() > 0 && subscriptions.canAnswerRequest());
+    return maySendDue() || (hasRequests() && subscriptions.canAnswerRequest());
   }
 
   /** A head or a page is on its way, and will bring a write of its own. */
@@ -286,18 +324,28 @@ public final class Session extends Bag.Member {
 
   private void endTurn(long nowNanos) {
     boolean hasWritten = lastSentNanos == nowNanos;
-    if (!awaitsReview && !statuses.isRepeatDue(hasWritten, nowNanos)) return;
+    if (!awaitsReview && !(repeatsStatus && statuses.isRepeatDue(hasWritten, nowNanos))) return;
     awaitsReview = false;
-    Predicate<Region> isInDoubt = verdicts == null ? _ -> false : verdicts::doubts;
-    statuses.tell(
-        behind > 0 ? subscriptions.all() : List.of(), isInDoubt, hasWritten, nowNanos, this::send);
-    if (seals != null) seals.tell(userName(), this::send);
+    if (behind > 0 || !isQuiet(nowNanos)) tellStatusesAndSeals(hasWritten, nowNanos);
     if (isPingDue(nowNanos)) send(new Frame.Ping());
+  }
+
+  private void tellStatusesAndSeals(boolean sharesWrite, long nowNanos) {
+    quietAtChange = NOT_QUIET;
+    Predicate<Region> isInDoubt = verdicts == null ? _ -> false : verdicts::doubts;
+    Collection<Subscription> lacking = behind > 0 ? subscriptions.all() : List.of();
+    repeatsStatus = statuses.tell(lacking, isInDoubt, sharesWrite, nowNanos, this::tell);
+    if (seals != null) seals.tell(userName(), this::send);
+  }
+
+  private void tell(Frame.Status status, boolean isRepeat) {
+    if (isRepeat) put(status);
+    else send(status);
   }
 
   /** It has only live events to send, and perhaps the answer to a round trip. */
   boolean isLive() {
-    return requests.size() == 0 && paging.isIdle();
+    return !mayHaveErrands || (requests.size() == 0 && paging.isIdle());
   }
 
   Stream<TopicFeed> feeds() {
@@ -316,6 +364,11 @@ public final class Session extends Bag.Member {
 
   boolean holdsCursorsOf(Region home) {
     return verdicts != null && verdicts.holdsCursorsOf(home);
+  }
+
+  /** Call it as a request is added, or a page is wanted. */
+  void noteErrand() {
+    mayHaveErrands = true;
   }
 
   boolean canSend() {
@@ -358,8 +411,7 @@ public final class Session extends Bag.Member {
   void deliver(TopicFeed feed, Frame frame, byte[] data) {
     if (!(frame instanceof Frame.NoValue)) delivery.usage.addDelivered(feed);
     delivery.counts.addDelivery(data.length);
-    lastSentNanos = delivery.nowNanos();
-    outlet.send(frame);
+    put(frame);
   }
 
   void send(Frame frame) {
@@ -367,13 +419,17 @@ public final class Session extends Bag.Member {
     releaseHeld();
     if (frame instanceof Frame.Reset reset) delivery.counts.addReset(reset.reason());
     delivery.notices.see(this, frame, delivery.nowNanos());
+    put(frame);
+  }
+
+  private void put(Frame frame) {
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
   }
 
   void flush() {
     if (outlet.flush() || flow == Flow.CLOSED) {
-      paging.noteKeepingUp();
+      if (mayHaveErrands) paging.noteKeepingUp();
       return;
     }
     setFlow(Flow.BLOCKED);
@@ -394,6 +450,7 @@ public final class Session extends Bag.Member {
   void opened(Subscription subscription) {
     if (!statuses.follow(subscription.feed.home)) return;
     awaitsReview = true;
+    quietAtChange = NOT_QUIET;
     if (seals != null) seals.owe(subscription.feed.home.region);
   }
 
@@ -435,6 +492,7 @@ public final class Session extends Bag.Member {
   private void ask(ClientRequests.Request request) {
     if (flow == Flow.CLOSED) return;
     requests.addLast(request);
+    noteErrand();
     askForTurn();
   }
 

@@ -19,6 +19,14 @@ final class Statuses {
   /** From this long after the last, a repeat goes with any other frame, and costs no write. */
   private static final long MAY_REPEAT_NANOS = MILLISECONDS.toNanos(1300);
 
+  /** Where statuses go. */
+  interface Listener {
+    /**
+     * @param isRepeat its home's last status had the same state
+     */
+    void tell(Frame.Status status, boolean isRepeat);
+  }
+
   private static final class Told {
     final HomeStanding home;
     int subscriptions;
@@ -83,17 +91,19 @@ final class Statuses {
   }
 
   /**
+   * Returns whether any home is not live, and so will have to be repeated.
+   *
    * @param subscriptions at least those that are behind
    * @param isInDoubt the homes that it must not be told are live
    */
-  void tell(
+  boolean tell(
       Collection<Subscription> subscriptions,
       Predicate<Region> isInDoubt,
       boolean sharesWrite,
       long nowNanos,
-      Consumer<Frame> send) {
+      Listener listener) {
     boolean isBeat = !hasAnyToRepeat || isRepeatDue(sharesWrite, nowNanos);
-    if (isBeat) beatNanos = nowNanos;
+    boolean hasToldAll = true;
     hasAnyToRepeat = false;
     for (Told told : homes) {
       OptionalLong asOfNanos = told.home.asOfNanos();
@@ -106,12 +116,18 @@ final class Statuses {
         status = new Frame.Status(status.home(), Frame.State.LAGGING, status.lagMillis());
       }
       hasAnyToRepeat |= status.state() != Frame.State.LIVE;
-      boolean repeat = told.state != Frame.State.LIVE && isBeat;
-      if (status.state() == told.state && !repeat) continue;
-      if (told.state != status.state()) agreedAtChange = -1;
+      boolean isRepeat = status.state() == told.state;
+      if (isRepeat && told.state == Frame.State.LIVE) continue;
+      if (isRepeat && !isBeat) {
+        hasToldAll = false;
+        continue;
+      }
+      if (!isRepeat) agreedAtChange = -1;
       told.state = status.state();
-      send.accept(status);
+      listener.tell(status, isRepeat);
     }
+    if (hasToldAll) beatNanos = nowNanos;
+    return hasAnyToRepeat;
   }
 
   /** Empty is earlier than any moment: nothing is known to be complete. */

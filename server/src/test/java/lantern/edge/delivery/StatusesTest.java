@@ -19,7 +19,7 @@ final class StatusesTest {
 
     for (boolean isInDoubt : List.of(true, false)) {
       statuses.tell(
-          List.of(), _ -> isInDoubt, false, 0, it -> told.add(((Frame.Status) it).state()));
+          List.of(), _ -> isInDoubt, false, 0, (it, _) -> told.add(it.state()));
     }
 
     assertEquals(List.of(Frame.State.LAGGING, Frame.State.LIVE), told);
