@@ -31,6 +31,9 @@ public final class Delivery {
   private static final int TICKS_PER_REVIEW = 5;
   private static final int LAG_SAMPLE = 30;
 
+  /** Half of the time by which a page lets its heartbeat be late. */
+  private static final long LATE_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** A larger event fills packets by itself, so holding it back would only make a burst. */
   private static final int PACKET_BYTES = 1400;
 
@@ -57,7 +60,7 @@ public final class Delivery {
 
   private final List<Subscription> postponed = new ArrayList<>();
 
-  /** One round is reviewed each tick. A session stays in its round, so its reviews keep time. */
+  /** Each tick has a round to review. A session stays in its round, so its reviews keep time. */
   private final List<Bag<Session>> rounds =
       Stream.generate(Bag<Session>::new).limit(TICKS_PER_REVIEW).toList();
 
@@ -152,6 +155,11 @@ public final class Delivery {
     return !lines.linger.isEmpty();
   }
 
+  /** Whether turns come so late that those who stayed may soon give up their connections. */
+  public boolean isLate() {
+    return lateByNanos() > 0;
+  }
+
   /** How many turns sessions with only live events have had since the last call. */
   public long takeLiveTurns() {
     return lines.takeLiveTurns();
@@ -168,6 +176,10 @@ public final class Delivery {
 
   long nowNanos() {
     return nowNanos;
+  }
+
+  long lateByNanos() {
+    return Math.max(0, lines.liveWaitNanos() - LATE_NANOS);
   }
 
   /** See {@link Lines#add}. */
@@ -205,23 +217,27 @@ public final class Delivery {
   private void tick() {
     // Keeps to the grid, so that an owner who calls once a tick, a little early or late, misses
     // none.
-    nextTickNanos += ((nowNanos - nextTickNanos) / TICK.toNanos() + 1) * TICK.toNanos();
+    long passed = (nowNanos - nextTickNanos) / TICK.toNanos() + 1;
+    nextTickNanos += passed * TICK.toNanos();
     boolean idle = lines.areEmpty() && !isLingering() && roundsOwed == 0 && broadcasts.isIdle();
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
-    if (idle || ticks == 0 || tails.isStrained()) tails.age(idle, lines.liveWaitNanos(), nowNanos);
+    if (idle || ticks + passed >= TICKS_PER_REVIEW || tails.isStrained())
+      tails.age(idle, lines.liveWaitNanos(), nowNanos);
     values.tick(nowNanos);
     usage.settle();
     broadcasts.work(true, nowNanos);
     postponed.forEach(Subscription::retry);
     postponed.clear();
     ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));
-    ticks = (ticks + 1) % TICKS_PER_REVIEW;
     boolean needsRoom = roundsOwed > 0 && tails.isStrained();
     roundsOwed = Math.max(0, roundsOwed - 1);
     // Good news waits for its round, so a lag that hovers at the limit cannot flood the sockets.
-    for (var round : badNews || needsRoom ? rounds : List.of(rounds.get(ticks))) {
+    long reviewed = badNews || needsRoom ? TICKS_PER_REVIEW : Math.min(passed, TICKS_PER_REVIEW);
+    for (int next = 1; next <= reviewed; next++) {
+      var round = rounds.get((ticks + next) % TICKS_PER_REVIEW);
       for (int i = 0; i < round.size(); i++) round.get(i).review(nowNanos);
     }
+    ticks = (int) ((ticks + passed) % TICKS_PER_REVIEW);
     sampleLag();
   }
 

@@ -90,5 +90,4 @@ final class Notices {
   private static boolean isShort(String topic) {
     return topic.length() <= 2 * Topic.MAX_BYTES;
   }
-
 }

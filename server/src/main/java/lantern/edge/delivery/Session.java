@@ -237,7 +237,9 @@ public final class Session extends Bag.Member {
   void review(long nowNanos) {
     if (flow == Flow.BLOCKED) dropPages();
     if (mayHaveErrands) reviewErrands();
-    if (mayHaveToTell(nowNanos) || behind > 0 || held != null || isPingDue(nowNanos)) {
+    // In a line that takes seconds, a ping must take its place before it is due.
+    boolean needsPing = isPingDue(nowNanos + delivery.lateByNanos());
+    if (mayHaveToTell(nowNanos) || behind > 0 || held != null || needsPing) {
       awaitsReview = true;
       askForTurn();
     }

@@ -51,7 +51,7 @@ final class Lobby<T> {
   }
 
   /**
-   * @param isBehind sockets that have been started are waiting to be read
+   * @param isBehind sockets that have been started are waiting to be read, or long to be written
    */
   void work(boolean isBehind, long nowNanos) {
     if (isBehind && nowNanos - startedNanos < LONGEST_GAP_NANOS) return;

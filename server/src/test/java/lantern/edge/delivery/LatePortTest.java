@@ -112,6 +112,42 @@ class LatePortTest {
     assertEquals(0, busyTicks);
   }
 
+  @Test
+  void aQuietViewerHearsSomethingEveryFourSecondsThoughARoundTakesThree() {
+    var scene = new Scene(8 << 20);
+    var crowd = boards.stream().map(scene::following).toList();
+    boards.forEach(scene::following);
+    var quiet = scene.following(BOARD);
+    Stream.concat(crowd.stream(), Stream.of(quiet)).forEach(it -> it.session.setHeartbeat(2));
+    // A light project would be let past the line.
+    quiet.session.subscribe(Scene.topic("many/unused"), new Start.Latest());
+    int silentTicks = 0;
+    for (int tick = 0; tick < 300; tick++) {
+      publishAtRandom(scene, 300);
+      int writes = quiet.writes;
+      scene.stepAfterATick();
+      silentTicks = quiet.writes == writes ? silentTicks + 1 : 0;
+      assertTrue(tick < 100 || silentTicks < 40, "at tick " + tick);
+    }
+    assertTrue(scene.delivery.isLate());
+    scene.pass(100);
+    assertFalse(scene.delivery.isLate());
+  }
+
+  @Test
+  void aThreadThatMissesTicksStillRepeatsAStatusInTime() {
+    var scene = new Scene();
+    scene.cutOff = true;
+    var crowd = Stream.generate(() -> scene.following(BOARD)).limit(10).toList();
+    for (int period = 0; period < 5; period++) {
+      for (int i = 0; i < 4; i++) {
+        scene.leap(400);
+        scene.pass(100);
+      }
+      crowd.forEach(reader -> assertEquals(List.of("CUT_OFF"), reader.take()));
+    }
+  }
+
   private void publishAtRandom(Scene scene, int events) {
     for (int i = 0; i < events; i++) scene.topics.publish(boards.get(random.nextInt(VIEWERS)), 1);
   }

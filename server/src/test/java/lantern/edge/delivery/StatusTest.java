@@ -165,6 +165,18 @@ class StatusTest {
   }
 
   @Test
+  void aChangeCountsAsARepeat() {
+    var reader = scene.following(BOARD);
+    scene.lagMillis = 1500L;
+    scene.pass(1200);
+    scene.cutOff = true;
+    scene.pass(1500);
+    assertEquals(List.of("LAGGING", "CUT_OFF"), reader.take());
+    scene.pass(700);
+    assertEquals(List.of("CUT_OFF"), reader.take());
+  }
+
+  @Test
   void aStatusIsRepeatedInTimeWhoeverElseLeaves() {
     for (int leaver = 0; leaver < 10; leaver++) {
       var crowded = new Scene();
