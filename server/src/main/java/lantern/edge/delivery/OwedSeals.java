@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The seals that one connection's client holds, and the homes for which it is owed a new one. */
 final class OwedSeals {
-  private static final long RENEW_NANOS = SECONDS.toNanos(25);
+  private static final long RENEW_NANOS = SECONDS.toNanos(24);
+
+  /** A renewed seal waits this long to share the write of an event or a ping. */
+  private static final long SHARE_NANOS = SECONDS.toNanos(1);
 
   private static final class Holding {
     final Region home;
@@ -34,6 +37,9 @@ final class OwedSeals {
   /** False only if no holding is owed, which spares a look at each. */
   private boolean mayOwe = true;
 
+  /** All that are owed only renew what the client holds. */
+  private boolean areRenewals;
+
   OwedSeals(SealDesk desk, List<Shown> shown, Statuses statuses, long nowNanos) {
     this.desk = desk;
     this.statuses = statuses;
@@ -44,6 +50,7 @@ final class OwedSeals {
 
   void owe(Region home) {
     mayOwe = true;
+    areRenewals = false;
     for (var holding : holdings) {
       if (!holding.home.equals(home)) continue;
       holding.isOwed = true;
@@ -52,15 +59,25 @@ final class OwedSeals {
     holdings.add(new Holding(home, null));
   }
 
-  /** Whether {@link #tell} has any to send. Those that wait are shown to the desk again. */
+  /**
+   * Whether {@link #tell} has any that are worth a write. Those that wait are shown to the desk
+   * again.
+   */
   boolean hasNews(@Nullable String user, long nowNanos) {
     if (nowNanos - renewAtNanos >= 0) {
       renewAtNanos = nowNanos + RENEW_NANOS;
+      boolean owedAny = mayOwe;
       statuses.forEachHome(this::owe);
+      areRenewals = !owedAny;
     }
-    if (!mayOwe) return false;
+    long renewedNanos = renewAtNanos - RENEW_NANOS;
+    if (!mayOwe || (areRenewals && nowNanos - renewedNanos < SHARE_NANOS)) return false;
     for (var holding : holdings) if (next(holding, user) != null) return true;
     return false;
+  }
+
+  boolean mayOwe() {
+    return mayOwe;
   }
 
   /** {@link #hasNews} is false before this moment, unless a seal is owed meanwhile. */

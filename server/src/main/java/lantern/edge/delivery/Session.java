@@ -256,6 +256,7 @@ public final class Session extends Bag.Member {
   private boolean mayHaveToTell(long nowNanos) {
     if (isQuiet(nowNanos)) return false;
     boolean hasSeals = seals != null && seals.hasNews(userName(), nowNanos);
+    awaitsReview |= seals != null && seals.mayOwe() && !mayHaveErrands;
     boolean wasInDoubt = verdicts != null;
     if (verdicts != null && !verdicts.review(userName(), nowNanos)) verdicts = null;
     long stateChanges = delivery.feeds.stateChanges();

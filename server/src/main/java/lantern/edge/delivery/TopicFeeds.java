@@ -129,7 +129,7 @@ final class TopicFeeds {
     TopicFeed feed = feeds.get(event.topic());
     if (feed == null) return;
     if (!moves(feed, epoch, event.seq())) return;
-    if (!epoch.equals(feed.epoch()) || event.seq() != feed.head() + 1) {
+    if (!feed.isIn(epoch) || event.seq() != feed.head() + 1) {
       feed.jump(epoch, event.seq() - 1);
     }
     feed.append(new Frame.Published(feed, event, nowNanos));
@@ -138,7 +138,7 @@ final class TopicFeeds {
 
   /** False for a change that was already on its way when the topic was watched. */
   private boolean moves(TopicFeed feed, Epoch epoch, long seq) {
-    if (epoch.equals(feed.epoch()) && seq <= feed.head()) return false;
+    if (feed.isIn(epoch) && seq <= feed.head()) return false;
     if (!feed.moved) moved.add(feed);
     feed.moved = true;
     return true;

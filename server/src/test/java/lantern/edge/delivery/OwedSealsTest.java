@@ -43,6 +43,21 @@ class OwedSealsTest {
   }
 
   @Test
+  void aRenewalSharesTheWriteOfAnEvent() {
+    returnWith("");
+    reader.take();
+    desk.take(new SealAnswer(at(2), List.of(at(1).digest())));
+    reader.writes = 0;
+    for (int event = 0; event < 32; event++) {
+      scene.topics.publish(BOARD, 1);
+      scene.pass(800);
+    }
+
+    assertEquals(List.of("seal 2"), sealsAfter(0));
+    assertEquals(32, reader.writes);
+  }
+
+  @Test
   void butNoneWhileItsOwnIsNotCleared() {
     returnWith(at(9).text());
     assertEquals(List.of(), sealsAfter(60_000));
