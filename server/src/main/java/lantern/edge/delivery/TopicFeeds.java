@@ -29,6 +29,9 @@ final class TopicFeeds {
   private final List<TopicFeed> moved = new ArrayList<>();
   private long stateChanges;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads of feedsOf.
+  private long loaded;
+
   TopicFeeds(Topics topics, Freshness freshness, Inbox inbox, Tails tails, LatestValues values) {
     this.values = values;
     this.topics = topics;
@@ -111,23 +114,44 @@ final class TopicFeeds {
   }
 
   private void apply(List<Change> changes, long nowNanos) {
-    for (Change change : changes) {
-      switch (change) {
-        case Change.Published(Epoch epoch, TopicEvent event) -> append(epoch, event, nowNanos);
-        case Change.Jumped(Topic topic, Cursor head) -> {
-          TopicFeed feed = feeds.get(topic);
-          if (feed != null && moves(feed, head.epoch(), head.seq())) {
-            feed.jump(head.epoch(), head.seq());
-          }
+    var found = feedsOf(changes);
+    for (int i = 0; i < found.length; i++) {
+      if (!(found[i] instanceof TopicFeed feed)) continue;
+      switch (changes.get(i)) {
+        case Change.Published(Epoch epoch, TopicEvent event) ->
+            append(feed, epoch, event, nowNanos);
+        case Change.Jumped(_, Cursor head) -> {
+          if (moves(feed, head.epoch(), head.seq())) feed.jump(head.epoch(), head.seq());
         }
       }
     }
     tap.taken(changes);
   }
 
-  private void append(Epoch epoch, TopicEvent event, long nowNanos) {
-    TopicFeed feed = feeds.get(event.topic());
-    if (feed == null) return;
+  /**
+   * The way from an event to its viewer is a chain of cache misses. Each loop here takes one step
+   * for all the changes, so that their misses overlap. See journal/a-late-port.md.
+   */
+  private @Nullable TopicFeed[] feedsOf(List<Change> changes) {
+    @Nullable TopicFeed[] found = new TopicFeed[changes.size()];
+    long sum = 0;
+    for (int i = 0; i < found.length; i++) sum += topicOf(changes.get(i)).hashCode();
+    for (int i = 0; i < found.length; i++) found[i] = feeds.get(topicOf(changes.get(i)));
+    for (var feed : found) if (feed != null) sum += feed.head() + feed.subscriptions.size();
+    for (var feed : found) if (feed != null) sum += feed.subscriptions.get(0).seq;
+    for (var feed : found) if (feed != null) sum += feed.subscriptions.get(0).session.behind;
+    loaded = sum;
+    return found;
+  }
+
+  private static Topic topicOf(Change change) {
+    return switch (change) {
+      case Change.Published published -> published.event().topic();
+      case Change.Jumped jumped -> jumped.topic();
+    };
+  }
+
+  private void append(TopicFeed feed, Epoch epoch, TopicEvent event, long nowNanos) {
     if (!moves(feed, epoch, event.seq())) return;
     if (!feed.isIn(epoch) || event.seq() != feed.head() + 1) {
       feed.jump(epoch, event.seq() - 1);
