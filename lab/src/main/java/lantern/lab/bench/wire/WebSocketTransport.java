@@ -69,7 +69,7 @@ public final class WebSocketTransport extends HttpTransport {
   boolean agreed(String status, Map<String, String> headers) {
     String extension = headers.get("sec-websocket-extensions");
     deflates = extension != null;
-    if (deflates && !(offersDeflate && takesOverNoContext(extension))) return false;
+    if (extension != null && !(offersDeflate && takesOverNoContext(extension))) return false;
     try {
       byte[] hash =
           MessageDigest.getInstance("SHA-1").digest((key + ACCEPT_SUFFIX).getBytes(US_ASCII));
