@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import lantern.base.access.Verdict;
-import lantern.edge.delivery.Delivery;
 import lantern.edge.delivery.Session;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.protocol.Refusal;
@@ -29,6 +28,8 @@ final class Subscribers {
 
   /** The part of a dismissal that the last tick left over. */
   private double owed;
+
+  private long askedAtNanos = System.nanoTime();
 
   Subscribers(ClientAdmission admission, int shards, InstantSource wallClock) {
     this.shards = shards;
@@ -77,12 +78,15 @@ final class Subscribers {
     }
   }
 
-  /** Sends away this shard's part of those who are to go in one tick. If fenced, it sends all. */
-  void dismissSome() {
+  /** Sends away this shard's part of those who were to go since the last call. If fenced, it sends all. */
+  void dismissSome(long nowNanos) {
     if (admission.isFenced.getAsBoolean())
       dismiss(members.stream(), members.size(), ClientAdmission.Reason.NOT_READY);
     var asked = admission.dismissals.get();
-    owed = owed % 1 + asked.viewersPerSecond() * (Delivery.TICK.toNanos() / 1e9) / shards;
+    // A starved shard ticks late, and has most need to send viewers away.
+    double seconds = Math.min(1, (nowNanos - askedAtNanos) / 1e9);
+    askedAtNanos = nowNanos;
+    owed = owed % 1 + asked.viewersPerSecond() * seconds / shards;
     if (owed < 1) return;
     if (asked.onlyMovable()) {
       var movable = members.stream().filter(Subscriber::isMovable);

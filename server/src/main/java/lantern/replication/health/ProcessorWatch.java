@@ -30,7 +30,10 @@ final class ProcessorWatch {
   private final WaitMeter used = new WaitMeter();
   private long tickedAtNanos;
   private long measuredAtNanos;
+
+  // Since it last measured.
   private long stoppedNanos;
+  private long behindNanos;
 
   // The counts, as they were last read.
   private long coreThreadNanos;
@@ -48,8 +51,11 @@ final class ProcessorWatch {
   void tick(long dueAtNanos, long nowNanos) {
     long ranNanos = use.coreThreadNanos() - coreThreadNanos;
     coreThreadNanos += ranNanos;
-    long lateNanos = nowNanos - dueAtNanos - ranNanos - PUNCTUAL_NANOS;
-    long idleNanos = nowNanos - tickedAtNanos - ranNanos;
+    long waitedNanos = use.queuedNanos() - queuedNanos;
+    queuedNanos += waitedNanos;
+    behindNanos += waitedNanos;
+    long lateNanos = nowNanos - dueAtNanos - ranNanos - waitedNanos - PUNCTUAL_NANOS;
+    long idleNanos = nowNanos - tickedAtNanos - ranNanos - waitedNanos;
     stoppedNanos += Math.max(0, Math.min(STOPS_FOR_EACH_SEEN * lateNanos, idleNanos));
     tickedAtNanos = nowNanos;
   }
@@ -59,23 +65,25 @@ final class ProcessorWatch {
     long spanNanos = nowNanos - measuredAtNanos;
     if (spanNanos == 0) return;
     long spentNanos = use.processNanos() - processNanos;
-    long behindNanos = use.queuedNanos() - queuedNanos;
     if (hasRead) {
-      long unusedNanos = spanNanos - spentNanos / use.processors();
-      long nanos = Math.max(0, Math.min(Math.max(stoppedNanos, behindNanos), unusedNanos));
+      double busy = Math.min(1, (double) spentNanos / use.processors() / spanNanos);
+      // By the law of a single queue, its own threads wait for each other about this often.
+      double behindItself = busy * busy;
+      double behindOthers = Math.max(0, (double) behindNanos / spanNanos - behindItself);
+      double share = Math.min((double) stoppedNanos / spanNanos + behindOthers, 1 - busy);
       long countedNanos = Math.min(spanNanos, LONGEST_SPAN_NANOS);
-      withheld.note((long) (SECOND_NANOS * nanos / spanNanos), countedNanos);
+      withheld.note((long) (SECOND_NANOS * share), countedNanos);
       used.note((long) (SECOND_NANOS * spentNanos / spanNanos), countedNanos);
     }
     hasRead = true;
     processNanos += spentNanos;
-    queuedNanos += behindNanos;
+    behindNanos = 0;
     stoppedNanos = 0;
     measuredAtNanos = nowNanos;
   }
 
   Allotment allotment() {
-    long leftNanos = use.processors() * (SECONDS.toNanos(1) - withheld.nanos()) - used.nanos();
+    long leftNanos = use.processors() * SECONDS.toNanos(1) - used.nanos();
     boolean isStarved = withheld.nanos() > Allotment.STARVED_NANOS;
     int arrivals = Math.clamp(leftNanos / ARRIVAL_NANOS, 0, Allotment.MOST_ARRIVALS);
     return new Allotment(withheld.nanos(), isStarved ? 0 : arrivals);

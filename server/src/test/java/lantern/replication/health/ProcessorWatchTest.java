@@ -16,7 +16,7 @@ class ProcessorWatchTest implements ProcessorUse {
   @Test
   void rivalsShowInTheRunQueueThoughEveryTimerIsOnTime() {
     play(0, 0.8, 0.2, 0.6);
-    assertShares(0.6, 0);
+    assertShares(0.44, 0);
   }
 
   @Test
@@ -29,6 +29,8 @@ class ProcessorWatchTest implements ProcessorUse {
   void aWaitBehindItsOwnThreadsIsNotWithheld() {
     play(60, 2, 0.3, 0.7);
     assertShares(0, 0);
+    play(0, 1.4, 0.3, 0.4);
+    assertShares(0, 500);
   }
 
   @Test

@@ -30,6 +30,7 @@ final class PaidShard {
   private boolean isRunningOn;
   private long polledNanos;
   private long tickAtNanos;
+  private long askedAtNanos;
   private double owedDismissals;
 
   PaidShard(PaidPort port, PortLimits limits) {
@@ -84,7 +85,9 @@ final class PaidShard {
         port.rules.lingerNanos(delivery.takeLiveTurns() * scale, nowNanos()),
         PortRules.WRITE_NANOS * scale);
     var asked = port.process.replica.dismissals();
-    owedDismissals += asked.viewersPerSecond() * (TICK_NANOS / 1e9) / port.shards.size() / scale;
+    double seconds = Math.min(1, (processor.time.nowNanos() - askedAtNanos) / 1e9);
+    askedAtNanos = processor.time.nowNanos();
+    owedDismissals += asked.viewersPerSecond() * seconds / port.shards.size() / scale;
     dismiss(
         (int) owedDismissals,
         asked.onlyMovable() ? Scoreboard.Count.SPREAD : Scoreboard.Count.SHED);

@@ -25,7 +25,7 @@ public final class Processor {
 
     void take(PaidThread next) {
       thread = next;
-      next.queuedNanos += time.nowNanos() - next.queuedAtNanos;
+      next.queuedNanos += unstoppedNanos() - next.queuedAtNanos;
       sliceEndNanos = time.nowNanos() + SLICE_NANOS;
       work();
     }
@@ -89,6 +89,8 @@ public final class Processor {
   private PaidThread running;
   private boolean isDispatchDue;
   private boolean isStopped;
+  private long stoppedNanos;
+  private long stoppedAtNanos;
 
   Processor(Timeline time, int cores, int scale) {
     this.time = time;
@@ -154,8 +156,15 @@ public final class Processor {
 
   /** As after SIGSTOP, or while a hypervisor has taken every core. */
   public void setStopped(boolean isStopped) {
+    stoppedNanos = time.nowNanos() - unstoppedNanos();
+    stoppedAtNanos = time.nowNanos();
     this.isStopped = isStopped;
     dispatchSoon();
+  }
+
+  /** The kernel's clock for its run queue, in which a thread that is stopped does not wait. */
+  private long unstoppedNanos() {
+    return (isStopped ? stoppedAtNanos : time.nowNanos()) - stoppedNanos;
   }
 
   /** As the kernel would tell the thread whose code is running. */
@@ -203,7 +212,7 @@ public final class Processor {
   }
 
   private void enqueue(PaidThread thread) {
-    thread.queuedAtNanos = time.nowNanos();
+    thread.queuedAtNanos = unstoppedNanos();
     waiting.add(thread);
   }
 
