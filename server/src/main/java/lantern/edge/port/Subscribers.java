@@ -78,7 +78,10 @@ final class Subscribers {
     }
   }
 
-  /** Sends away this shard's part of those who were to go since the last call. If fenced, it sends all. */
+  /**
+   * Sends away this shard's part of those who were to go since the last call. If fenced, it sends
+   * all.
+   */
   void dismissSome(long nowNanos) {
     if (admission.isFenced.getAsBoolean())
       dismiss(members.stream(), members.size(), ClientAdmission.Reason.NOT_READY);

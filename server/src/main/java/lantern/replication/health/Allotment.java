@@ -8,7 +8,8 @@ import lantern.base.peer.WireWriter;
 /**
  * What a host has lately given its replica.
  *
- * @param withheldNanos of each second, the replica waited for a processor that it was not using itself
+ * @param withheldNanos of each second, the replica waited for a processor that it was not using
+ *     itself
  * @param arrivalsPerSecond how many more viewers the processor time that is left could take
  */
 record Allotment(long withheldNanos, int arrivalsPerSecond) {

@@ -439,7 +439,8 @@ public final class Health implements Endpoint {
             isOvertaken,
             isUnready || (isSick() && judge.isSlow(nowNanos)));
     dismissals =
-        shedding.decide(trouble, count, mean, neighbours.ids().size() + 1, arrivalsPerSecond, nowNanos);
+        shedding.decide(
+            trouble, count, mean, neighbours.ids().size() + 1, arrivalsPerSecond, nowNanos);
   }
 
   private void show(Stall cause, HostJudge.OwnFigures own) {

@@ -163,7 +163,8 @@ final class Neighbours {
         heard.entrySet().stream()
             .filter(it -> it.getValue().state() == State.BEHIND && it.getKey().compareTo(self) < 0)
             .count();
-    return before < Math.max(1, (ids.size() + 1) / (isStarved ? SPARE_ONE_STARVED_IN : SPARE_ONE_IN));
+    return before
+        < Math.max(1, (ids.size() + 1) / (isStarved ? SPARE_ONE_STARVED_IN : SPARE_ONE_IN));
   }
 
   Usual usual() {

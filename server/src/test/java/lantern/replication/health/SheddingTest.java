@@ -37,8 +37,7 @@ class SheddingTest {
 
   private Dismissals whenLate(long millis, long viewers, int arrivals) {
     var trouble = new Shedding.Trouble(MILLISECONDS.toNanos(millis), false, true);
-    return shedding.decide(
-        trouble, viewers, OptionalLong.empty(), 40, arrivals, 0);
+    return shedding.decide(trouble, viewers, OptionalLong.empty(), 40, arrivals, 0);
   }
 
   private Dismissals whenWell(OptionalLong mean, int second) {
