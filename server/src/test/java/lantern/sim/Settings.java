@@ -69,12 +69,13 @@ public record Settings(
         random.nextBoolean() ? Duration.ofSeconds(random.nextInt(2, 12)) : Duration.ofMinutes(10);
     var maxHold = random.nextInt(5) == 0 ? Duration.ofSeconds(6) : LONG;
     return new Settings(
-        replicas,
-        lanesFor(replicas, random),
-        new Retention.Policy(retention, maxHold),
-        random.nextInt(3) != 0,
-        random.nextInt(10) != 0,
-        random.nextInt(5) == 0);
+            replicas,
+            lanesFor(replicas, random),
+            new Retention.Policy(retention, maxHold),
+            random.nextInt(3) != 0,
+            random.nextInt(10) != 0,
+            random.nextInt(5) == 0)
+        .overlappingIfTiny();
   }
 
   /**
@@ -107,7 +108,9 @@ public record Settings(
 
   /** Regions of 2 to 4 stand in two columns, and larger ones in four. One whole keeper will do. */
   public Settings inColumns() {
-    return with(new Layout(2, 5, 1, layout.forwardingFrom(), layout.forwarders()));
+    return with(
+        new Layout(
+            2, 5, 1, layout.forwardingFrom(), layout.forwarders(), layout.overlapFromBytes()));
   }
 
   /** From 3 replicas on, a leader sends to so many followers, who pass its entries on. */
@@ -118,7 +121,24 @@ public record Settings(
             layout.fourColumnsFrom(),
             layout.wholeKeepers(),
             3,
-            forwarders));
+            forwarders,
+            layout.overlapFromBytes()));
+  }
+
+  /** No batch waits for the last to commit, however small it is. */
+  public Settings overlapping() {
+    return with(
+        new Layout(
+            layout.twoColumnsFrom(),
+            layout.fourColumnsFrom(),
+            layout.wholeKeepers(),
+            layout.forwardingFrom(),
+            layout.forwarders(),
+            0));
+  }
+
+  private Settings overlappingIfTiny() {
+    return tinyDisks ? overlapping() : this;
   }
 
   public Settings with(Layout other) {

@@ -7,10 +7,26 @@ package lantern.base.cluster;
  * @param wholeKeepers how many a column must have before anyone gives up a copy of its lanes
  * @param forwardingFrom the size from which followers pass a leader's entries on
  * @param forwarders how many followers then get them from the leader itself
+ * @param overlapFromBytes a batch this large is worth its fixed price, so it does not wait for the
+ *     one before it to commit
  */
 public record Layout(
-    int twoColumnsFrom, int fourColumnsFrom, int wholeKeepers, int forwardingFrom, int forwarders) {
+    int twoColumnsFrom,
+    int fourColumnsFrom,
+    int wholeKeepers,
+    int forwardingFrom,
+    int forwarders,
+    int overlapFromBytes) {
   public static final Layout DEFAULT = new Layout(16, 32, 3, 16, 6);
+
+  public Layout(
+      int twoColumnsFrom,
+      int fourColumnsFrom,
+      int wholeKeepers,
+      int forwardingFrom,
+      int forwarders) {
+    this(twoColumnsFrom, fourColumnsFrom, wholeKeepers, forwardingFrom, forwarders, 256 << 10);
+  }
 
   int columns(int replicas) {
     if (replicas >= fourColumnsFrom) return 4;

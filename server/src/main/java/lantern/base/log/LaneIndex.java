@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * by workers, which wake the core afterwards.
  */
 public interface LaneIndex {
+  /** A leader has at most so many batches in its log, or being prepared, that are not applied. */
+  int MAX_UNAPPLIED_BATCHES = 4;
+
   /** The last position that subscribers can see; never past the log's committed position. */
   long appliedThrough();
 
@@ -84,9 +87,18 @@ public interface LaneIndex {
   void expectReplay();
 
   /**
-   * Has a worker number and encode a batch. Call it with nothing else being prepared or applied.
+   * Has a worker number and encode a batch. Call it with nothing else being prepared.
+   *
+   * @param after the entries from {@link #appliedThrough} to the batch's place, all of the applied
+   *     ones' epoch. The work sees the lane as they will leave it, though they may not have
+   *     committed
    */
-  <T> Prepared<T> prepare(Supplier<T> work);
+  <T> Prepared<T> prepare(List<Entry> after, Supplier<T> work);
+
+  /** The same, for a log that has all been applied. */
+  default <T> Prepared<T> prepare(Supplier<T> work) {
+    return prepare(List.of(), work);
+  }
 
   /** The work that a worker has yet to finish preparing, if any. */
   Optional<Prepared<?>> preparing();
@@ -98,7 +110,7 @@ public interface LaneIndex {
   interface Prepared<T> {
     boolean isDone();
 
-    /** Once it is done. Empty if the heads, the keys or the epoch have changed since. */
+    /** Once it is done. Empty if a batch that it did not see, or a new epoch, has been applied. */
     Optional<T> result();
   }
 
@@ -121,7 +133,7 @@ public interface LaneIndex {
   /** The heads that the replica has in memory, in all lanes. */
   Usage topics();
 
-  /** What the lane's kept values count as. */
+  /** What the lane's kept values count as, at most. For work being prepared. */
   long keptBytes();
 
   long keptBytesOf(String project);

@@ -6,8 +6,12 @@ import lantern.replication.history.Lineage;
 
 /** The right to write a lane, for the current turn only. */
 public interface Appender {
-  /** All that was written has committed and been applied, so the index says what comes next. */
-  boolean isReady();
+  /**
+   * Whether a batch may be written now.
+   *
+   * @param overlaps it need not wait for all that was written to commit
+   */
+  boolean isReady(boolean overlaps, long nowNanos);
 
   /** The room that a majority of the home has. Other regions' disks play no part. */
   Room room();

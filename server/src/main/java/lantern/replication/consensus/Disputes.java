@@ -30,9 +30,13 @@ final class Disputes {
     if (unjudged.size() < MAX_WAITING && !alreadyRead.contains(testimony)) unjudged.add(testimony);
   }
 
+  boolean isAnyWaiting() {
+    return !unjudged.isEmpty() || !unread.isEmpty();
+  }
+
   /** Call it when all that was written has committed. One read is under way at a time. */
   boolean isUpheld() {
-    if (unjudged.isEmpty() && unread.isEmpty()) return false;
+    if (!isAnyWaiting()) return false;
     var judge = RollbackJudge.ofCommitted(group);
     while (!unjudged.isEmpty()) {
       var testimony = unjudged.removeFirst();

@@ -33,9 +33,8 @@ final class Membership {
   /** The configuration to write now, if any. Call it only when the present one has committed. */
   Optional<Configuration> nextConfiguration(long nowNanos) {
     var present = group.configuration();
-    var change = wanted;
+    if (wanted != null && wanted.from.equals(present)) return Optional.of(wanted.to);
     wanted = null;
-    if (change != null && change.from.equals(present)) return Optional.of(change.to);
 
     Configuration joined = null;
     for (var voter : present.voters().entrySet()) {

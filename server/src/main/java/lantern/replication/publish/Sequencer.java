@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import lantern.base.admission.Outcome;
 import lantern.base.admission.Outcome.Refused;
 import lantern.base.fairness.FairQueue;
 import lantern.base.fairness.FairQueue.Place;
@@ -25,15 +24,15 @@ import org.jspecify.annotations.Nullable;
 final class Sequencer {
   /**
    * A batch ends with the proposal that would take its entry past this, if it compresses as the
-   * last one did. A lane stores one batch for each commit, so this is its capacity.
+   * last one did.
    */
   private static final int BATCH_BYTES = 1 << 20;
 
   /** Or past this before compression. With the largest request on top, any data fits an entry. */
   private static final int UNCOMPRESSED_BATCH_BYTES = 3584 << 10;
 
-  /** Or one project's part past this for each worker: a few milliseconds of their time. */
-  private static final int PROJECT_BYTES_PER_WORKER = 256 << 10;
+  /** Or one project's parts in all the home's lanes past this, for each worker. */
+  private static final int PROJECT_BYTES_PER_WORKER = 2 << 20;
 
   /** A project's part grows with commits that take longer, since others wait for those anyway. */
   private static final long QUICK_COMMIT_NANOS = MILLISECONDS.toNanos(10);
@@ -45,15 +44,23 @@ final class Sequencer {
    */
   private static final long PREPARE_NANOS = MILLISECONDS.toNanos(100);
 
-  private record Preparing(List<Place<String, Proposal>> places, Prepared<Numbering.Batch> batch) {}
-
-  private record Written(List<Proposal> proposals, List<List<Outcome>> outcomes, Entry entry) {}
+  /**
+   * @param after the log's last entry when it was begun
+   * @param overlaps it is large enough not to wait for that to commit
+   */
+  private record Preparing(
+      List<Place<String, Proposal>> places,
+      Prepared<Numbering.Batch> batch,
+      Entry after,
+      boolean overlaps) {}
 
   private final Lane lane;
   private final Registrar.Office office;
   private final Consumer<Proposal> notStored;
   private final int projectBatchBytes;
+  private final int overlapFromBytes;
   private final FairQueue<String, Proposal> waiting = new FairQueue<>();
+  private final WrittenBatches written;
   private final ProposalQueueLimit backlog = ProposalQueueLimit.forLeader();
 
   /** Used by the worker, so only between batches here. */
@@ -66,11 +73,8 @@ final class Sequencer {
   private long sharedUntilNanos = Long.MIN_VALUE;
 
   private int batchBytes = BATCH_BYTES;
-  private long writtenAtNanos;
-  private long commitNanos;
   private String lastProject = "";
   private @Nullable Preparing preparing;
-  private @Nullable Written written;
 
   /**
    * @param notStored takes back a proposal that this replica will certainly never store
@@ -78,14 +82,17 @@ final class Sequencer {
   Sequencer(
       Lane lane,
       int homeLanes,
+      int overlapFromBytes,
       Registrar.Office office,
       Consumer<Proposal> notStored,
       long nowNanos) {
     this.lane = lane;
     this.office = office;
+    this.written = new WrittenBatches(lane);
     this.notStored = notStored;
     this.projectBatchBytes =
-        Math.min(BATCH_BYTES, PROJECT_BYTES_PER_WORKER * lane.index().workers());
+        Math.min(BATCH_BYTES, PROJECT_BYTES_PER_WORKER * lane.index().workers() / homeLanes);
+    this.overlapFromBytes = overlapFromBytes;
     this.limits =
         new Numbering.Limits(
             new TopicThrottle(),
@@ -116,28 +123,26 @@ final class Sequencer {
     return preparing != null;
   }
 
-  /** The next batch waits only for the index, which will wake the core. */
-  boolean isBeingApplied() {
-    return lane.index().isApplying();
+  /** The next batch waits only for its worker, which will wake the core. */
+  boolean awaitsWorker() {
+    return preparing != null && !preparing.batch.isDone();
   }
 
-  /**
-   * Whoever leads by now, the entry that committed in the batch's place tells its fate. The answers
-   * wait until it is applied, so that a publisher can read here what it has written.
-   */
+  /** Whether what waits could be prepared, and then written. */
+  boolean mayPrepare(Appender appender, long nowNanos) {
+    return hasWaiting()
+        && !isPreparing()
+        && appender.isReady(isWorthOverlapping(), nowNanos)
+        && lane.unappliedIfFew().isPresent();
+  }
+
+  private boolean isWorthOverlapping() {
+    return waiting.size() >= overlapFromBytes;
+  }
+
+  /** Answers what has committed. */
   void settle(long nowNanos) {
-    if (written == null || lane.index().appliedThrough() < written.entry.position()) return;
-    commitNanos = nowNanos - writtenAtNanos;
-    var batch = written;
-    var committed = lane.log().recent(batch.entry.position());
-    written = null;
-    if (committed.isEmpty() || committed.get().chain() != batch.entry.chain()) {
-      // A backup may hold the batch that was overwritten, so it must never be called not stored.
-      batch.proposals.forEach(Proposal::giveUp);
-    } else {
-      for (int i = 0; i < batch.proposals.size(); i++)
-        batch.proposals.get(i).answer(batch.outcomes.get(i));
-    }
+    written.settle(nowNanos);
   }
 
   /** This replica no longer leads. */
@@ -167,7 +172,7 @@ final class Sequencer {
     }
   }
 
-  /** Call it when the appender is ready, and nothing is being prepared. */
+  /** Call it when it {@link #mayPrepare}. */
   void prepare(Appender appender, long nowNanos) {
     check(preparing == null, "a lane's worker has one batch at a time");
     var backlogged =
@@ -175,8 +180,8 @@ final class Sequencer {
     limits.throttle().update(appender.room(), backlogged, nowNanos);
     limits.keys().update(nowNanos);
     limits.topics().update(nowNanos);
-    limits.keptBytes().update();
-    long projectBytes = projectBatchBytes * Math.max(1, commitNanos / QUICK_COMMIT_NANOS);
+    boolean overlaps = isWorthOverlapping();
+    long projectBytes = projectBatchBytes * Math.max(1, written.commitNanos() / QUICK_COMMIT_NANOS);
     var places = waiting.take(batchBytes, nowNanos < sharedUntilNanos ? projectBytes : batchBytes);
     if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
       waiting
@@ -185,26 +190,32 @@ final class Sequencer {
     }
     var proposals = places.stream().map(place -> place.item().drafts).toList();
     var index = lane.index();
-    var epoch = lane.committed().epoch();
+    var last = lane.log().last();
+    var epoch = last.epoch();
     var registrar = office.open(index, epoch, appender.lineage());
-    preparing =
-        new Preparing(
-            places,
-            index.prepare(() -> Numbering.batchOf(proposals, index, epoch, limits, registrar)));
+    var batch =
+        index.prepare(
+            lane.unappliedIfFew().orElseThrow(),
+            () -> {
+              limits.keptBytes().update();
+              return Numbering.batchOf(proposals, index, epoch, limits, registrar);
+            });
+    preparing = new Preparing(places, batch, last, overlaps);
   }
 
   /** Call it after {@link #shed}, so that no proposal is written after its deadline. */
   void writeIfPrepared(Appender appender, long nowNanos) {
-    if (preparing == null || !preparing.batch.isDone() || !appender.isReady()) return;
+    if (preparing == null || awaitsWorker() || !appender.isReady(preparing.overlaps, nowNanos))
+      return;
     var proposals = proposalsIn(preparing.places);
-    var batch = preparing.batch.result().orElse(null);
+    var last = lane.log().last();
+    // Within a term only this sequencer adds events, so the numbers still follow the log's.
+    boolean follows =
+        last.term() == preparing.after.term() && last.epoch().equals(preparing.after.epoch());
+    var batch = follows ? preparing.batch.result().orElse(null) : null;
     if (batch == null) abandonBatch();
     preparing = null;
     if (batch == null || proposals.isEmpty()) return;
-    if (written != null) {
-      // The lane was replaced under it, so its position will never tell.
-      written.proposals.forEach(Proposal::giveUp);
-    }
     check(batch.outcomes().size() == proposals.size(), "a batch answers each of its proposals");
     for (var proposal : proposals) {
       check(nowNanos <= proposal.deadlineNanos, "no publish is written after its deadline");
@@ -217,15 +228,17 @@ final class Sequencer {
             BATCH_BYTES,
             UNCOMPRESSED_BATCH_BYTES);
     var entry = appender.write(batch.eventCount(), batch.body(), nowNanos);
-    writtenAtNanos = nowNanos;
-    written = new Written(proposals, batch.outcomes(), entry);
+    written.add(proposals, batch.outcomes(), entry, nowNanos);
   }
 
   /** Its proposals wait again, but no other batch starts until the worker has finished with it. */
   private void abandonBatch() {
     if (preparing == null) return;
     preparing.places.forEach(waiting::putBack);
-    preparing = preparing.batch.isDone() ? null : new Preparing(List.of(), preparing.batch);
+    preparing =
+        preparing.batch.isDone()
+            ? null
+            : new Preparing(List.of(), preparing.batch, preparing.after, true);
   }
 
   private static List<Proposal> proposalsIn(List<Place<String, Proposal>> places) {

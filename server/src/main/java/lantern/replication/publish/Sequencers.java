@@ -23,12 +23,16 @@ final class Sequencers {
       List<Lane> homeLanes,
       Leaders leaders,
       int replicas,
+      int overlapFromBytes,
       Registrar.Office office,
       Consumer<Proposal> notStored,
       long nowNanos) {
     this.sequencers =
         homeLanes.stream()
-            .map(lane -> new Sequencer(lane, homeLanes.size(), office, notStored, nowNanos))
+            .map(
+                lane ->
+                    new Sequencer(
+                        lane, homeLanes.size(), overlapFromBytes, office, notStored, nowNanos))
             .toList();
     this.leaders = leaders;
     this.cadence = new Cadence(replicas, nowNanos);
@@ -66,9 +70,9 @@ final class Sequencers {
       }
       sequencer.shed(appender, isHomeLost, nowNanos);
       sequencer.writeIfPrepared(appender, nowNanos);
-      if (sequencer.isPreparing()) {
+      if (sequencer.awaitsWorker()) {
         appender.expectBatch();
-      } else if (sequencer.hasWaiting() && appender.isReady()) {
+      } else if (sequencer.mayPrepare(appender, nowNanos)) {
         if (due || sequencer.hasFullBatch()) {
           sequencer.prepare(appender, nowNanos);
           appender.expectBatch();
@@ -77,8 +81,6 @@ final class Sequencers {
           if (soon) appender.expectBatch();
           batchWaits = true;
         }
-      } else if (soon && sequencer.hasWaiting() && sequencer.isBeingApplied()) {
-        appender.expectBatch();
       }
     }
     return batchWaits ? cadence.dueAtNanos() : Long.MAX_VALUE;

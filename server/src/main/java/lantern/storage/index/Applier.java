@@ -1,14 +1,17 @@
 package lantern.storage.index;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import lantern.base.batch.Batch;
 import lantern.base.batch.Dictionary;
 import lantern.base.batch.TopicDigest;
 import lantern.base.batch.Unpacker;
 import lantern.base.log.Entry;
+import lantern.base.log.LaneIndex;
 import lantern.base.log.LaneIndex.Numbered;
 import lantern.base.serve.Watchers;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +31,9 @@ final class Applier implements AutoCloseable {
   private final LaneFiles laneFiles;
   private final Watches watches;
   private final LiveFeed feed;
-  private volatile @Nullable Packed packed;
+
+  /** The last few batches that were encoded here, oldest first. Guarded by itself. */
+  private final Deque<Packed> packed = new ArrayDeque<>();
 
   /** The history that the feed's dictionary is from. */
   private @Nullable History fed;
@@ -86,7 +91,10 @@ final class Applier implements AutoCloseable {
 
   /** From the append thread, so that the batch need not be decompressed if it commits. */
   void expect(byte[] body, List<Numbered> events) {
-    packed = new Packed(body, events);
+    synchronized (packed) {
+      packed.add(new Packed(body, events));
+      if (packed.size() > LaneIndex.MAX_UNAPPLIED_BATCHES) packed.removeFirst();
+    }
   }
 
   @Override
@@ -119,13 +127,14 @@ final class Applier implements AutoCloseable {
 
   /** The entry's events if they were encoded here, and otherwise none. */
   private List<Numbered> takePacked(Entry entry) {
-    var last = packed;
-    packed = null;
-    if (last == null) return List.of();
-    boolean isSame =
-        Arrays.equals(
-            entry.bytes(), Entry.HEADER_BYTES, entry.sizeBytes(), last.body, 0, last.body.length);
-    return isSame ? last.events : List.of();
+    synchronized (packed) {
+      while (packed.pollFirst() instanceof Packed(byte[] body, var events)) {
+        if (Arrays.equals(
+            entry.bytes(), Entry.HEADER_BYTES, entry.sizeBytes(), body, 0, body.length))
+          return events;
+      }
+      return List.of();
+    }
   }
 
   /** False if the head cannot be read just now. If that is for damage, the history is replaced. */

@@ -45,8 +45,14 @@ final class BatchTimes {
       mayFallAtMillis = entry.clockMillis() + SLACK_MILLIS;
   }
 
-  /** For the batch that follows {@code last}. */
-  synchronized long next(Entry last, long wallMillis) {
+  /**
+   * For the batch that follows {@code last}.
+   *
+   * @param unappliedMillis the time of the batch before it, if that may not have been applied
+   */
+  synchronized long next(Entry last, long unappliedMillis, long wallMillis) {
+    boolean hasMoved = unappliedMillis != TopicEvent.NO_TIME && unappliedMillis != newestMillis;
+    if (hasMoved && wallMillis != TopicEvent.NO_TIME) return Math.max(unappliedMillis, wallMillis);
     boolean falls =
         newestMillis - wallMillis > LEAST_FALL_MILLIS && last.clockMillis() >= mayFallAtMillis;
     return falls || wallMillis == TopicEvent.NO_TIME

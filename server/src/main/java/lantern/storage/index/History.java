@@ -79,6 +79,7 @@ final class History implements AutoCloseable {
   private volatile long appliedThrough;
   private volatile Entry last = Entry.NONE;
   private volatile long postingsApplied;
+  private volatile long lastBatchPosition;
 
   final BatchTimes batchTimes = new BatchTimes();
 
@@ -158,6 +159,7 @@ final class History implements AutoCloseable {
     if (batch != null && keys != null) keys.rememberAll(batch.keys());
     epochMarks.add(epoch, entry.position(), batch);
     runs.add(entry, batch);
+    if (batch != null) lastBatchPosition = entry.position();
     last = entry;
     appliedThrough = entry.position();
     return true;
@@ -190,6 +192,11 @@ final class History implements AutoCloseable {
 
   long postingsApplied() {
     return postingsApplied;
+  }
+
+  /** Of the newest batch that this process has applied, or 0. */
+  long lastBatchPosition() {
+    return lastBatchPosition;
   }
 
   long wholeAtPosition() {

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import lantern.base.batch.Dictionary;
 import lantern.base.batch.Packer;
 import lantern.base.batch.TopicDigest;
 import lantern.base.batch.Unpacker;
@@ -83,6 +84,12 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   /** The append thread's. */
   private @Nullable Packer packer;
+
+  /** What the work that is being prepared must see besides the history. */
+  private volatile Unapplied unapplied = Unapplied.NONE;
+
+  /** The append thread keeps the last one, since the next work may follow the same entries. */
+  private Unapplied lastUnapplied = Unapplied.NONE;
 
   private volatile LongSupplier batchClock = () -> TopicEvent.NO_TIME;
 
@@ -247,11 +254,21 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   @Override
-  public <T> Prepared<T> prepare(Supplier<T> work) {
-    var preparation = new Preparation<>(work, this::history);
+  public <T> Prepared<T> prepare(List<Entry> after, Supplier<T> work) {
+    long from = appliedThrough() + 1;
+    check(after.isEmpty() || after.getFirst().position() == from, "work misses no entry");
+    var preparation =
+        new Preparation<>(() -> runAfter(after, work), this::history, from + after.size() - 1);
     threads.append.add(preparation);
     lastPrepared = preparation;
     return preparation;
+  }
+
+  private <T> T runAfter(List<Entry> entries, Supplier<T> work) {
+    unapplied = lastUnapplied = lastUnapplied.movedTo(entries);
+    T result = work.get();
+    unapplied = Unapplied.NONE;
+    return result;
   }
 
   @Override
@@ -329,11 +346,15 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   @Override
   public long lastSeq(Topic topic) {
-    return history.heads.get(TopicDigest.of(topic));
+    var digest = TopicDigest.of(topic);
+    long seq = unapplied.lastSeq(digest);
+    return seq > 0 ? seq : history.heads.get(digest);
   }
 
   @Override
   public OptionalLong seqOfKey(KeyDigest key) {
+    long seq = unapplied.seqOf(key);
+    if (seq > 0) return OptionalLong.of(seq);
     var keys = history.keys;
     return keys == null ? OptionalLong.empty() : keys.seqOf(key);
   }
@@ -357,25 +378,30 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   @Override
   public long keptBytes() {
-    return history.heads.kept.costBytes();
+    return history.heads.kept.costBytes() + unapplied.keptBytes();
   }
 
   @Override
   public long keptBytesOf(String project) {
-    return history.heads.kept.costBytesOf(project);
+    return history.heads.kept.costBytesOf(project) + unapplied.keptBytesOf(project);
   }
 
   @Override
   public int keptBytes(Topic topic) {
-    return history.heads.kept.costBytes(TopicDigest.of(topic));
+    var digest = TopicDigest.of(topic);
+    return unapplied.lastSeq(digest) > 0
+        ? unapplied.keptBytes(digest)
+        : history.heads.kept.costBytes(digest);
   }
 
   @Override
   public byte[] encode(List<Numbered> events) {
     if (packer == null) packer = new Packer(shared.background, shared.dictionaryReachBytes);
     if (lender != null) lender.lendTo(packer, history.last());
-    long timeMillis = history.batchTimes.next(history.last(), batchClock.getAsLong());
-    byte[] body = packer.pack(events, applier.dictionary(), history.last(), timeMillis);
+    long timeMillis =
+        history.batchTimes.next(history.last(), unapplied.timeMillis(), batchClock.getAsLong());
+    var dictionary = unapplied.dictionary() instanceof Dictionary it ? it : applier.dictionary();
+    byte[] body = packer.pack(events, dictionary, unapplied.lastOr(history.last()), timeMillis);
     applier.expect(body, events);
     return body;
   }

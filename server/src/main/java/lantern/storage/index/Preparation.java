@@ -8,25 +8,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Work for a lane's append thread. Its result holds only while the history stays in use and adds no
- * event, which the core thread checks as it takes the result.
+ * event that the work did not see, which the core thread checks as it takes the result.
  */
 final class Preparation<T> implements LaneIndex.Prepared<T>, LaneThread.Job {
-  private record Basis(History history, Epoch epoch, long postings) {
-    static Basis of(History history) {
-      return new Basis(history, history.last().epoch(), history.postingsApplied());
-    }
-  }
-
   private final Supplier<T> work;
   private final Supplier<History> current;
-  private final Basis basis;
+  private final History history;
+  private final Epoch epoch;
+  private final long seenThrough;
   private @Nullable T result;
   private volatile boolean isDone;
 
-  Preparation(Supplier<T> work, Supplier<History> current) {
+  Preparation(Supplier<T> work, Supplier<History> current, long seenThrough) {
     this.work = work;
     this.current = current;
-    this.basis = Basis.of(current.get());
+    this.history = current.get();
+    this.epoch = history.last().epoch();
+    this.seenThrough = seenThrough;
   }
 
   @Override
@@ -46,6 +44,10 @@ final class Preparation<T> implements LaneIndex.Prepared<T>, LaneThread.Job {
 
   @Override
   public Optional<T> result() {
-    return Optional.ofNullable(result).filter(_ -> basis.equals(Basis.of(current.get())));
+    boolean holds =
+        history.equals(current.get())
+            && history.last().epoch().equals(epoch)
+            && history.lastBatchPosition() <= seenThrough;
+    return Optional.ofNullable(result).filter(_ -> holds);
   }
 }

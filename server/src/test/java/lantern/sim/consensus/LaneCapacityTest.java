@@ -17,7 +17,7 @@ import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A lane stores one batch for each commit. */
+/** A lane stores a few batches for each commit. */
 class LaneCapacityTest {
   @AutoClose private final World world = World.running(Settings.of(1).withLanes(1), 1);
 
@@ -31,6 +31,18 @@ class LaneCapacityTest {
       world.runFor(ofMillis(10));
     }
     assertStored(6000);
+  }
+
+  /** In bytes, 90,000 events of 400 a second. */
+  @Test
+  void oneLaneStoresThreeTimesAHomesShareThoughEachSyncTakesAHundredMilliseconds() {
+    world.machines.getFirst().syncNanos = ofMillis(100).toNanos();
+    for (int i = 0; i < 300; i++) {
+      publish(Stream.generate(this::compressible).limit(58).toList());
+      world.runFor(ofMillis(10));
+    }
+    world.runFor(ofMillis(600));
+    assertEquals(300 * 58, outcomes.stream().filter(Outcome.Stored.class::isInstance).count());
   }
 
   @Test
