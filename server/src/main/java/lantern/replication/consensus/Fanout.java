@@ -11,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import lantern.base.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,13 +58,14 @@ final class Fanout {
 
   Fanout(Group group, Collection<FollowerStream> streams) {
     var topology = group.host.topology;
-    var layout = topology.layout();
-    this.forwardersWanted = streams.size() + 1 >= layout.forwardingFrom() ? layout.forwarders() : 0;
+    this.forwardersWanted = group.host.passesEntriesOn() ? topology.layout().forwarders() : 0;
     this.order = new ArrayList<>(streams);
     direct.addAll(streams);
     var lane = group.lane.id();
-    Collections.rotate(
-        order, -lane.number() * order.size() / topology.laneCounts().of(lane.home()));
+    int lanes = topology.laneCounts().of(lane.home());
+    // The first two are furthest apart, since they may choose for all.
+    int place = lane.number() % 2 * lanes / 2 + lane.number() / 2;
+    Collections.rotate(order, -place * order.size() / lanes);
   }
 
   /** An entry has committed, this long after it was written. */
@@ -95,6 +98,41 @@ final class Fanout {
       if (stream.pace().isSlow()) triedUntilNanos = nowNanos + LATE_NANOS;
     }
     deal(nowNanos);
+  }
+
+  /** In place of a review: takes another lane's tree, but for those who are late in this one. */
+  void imitate(Fanout model, long nowNanos) {
+    judge(nowNanos);
+    var theirs = model.forwarderByFollower();
+    var byId = new HashMap<ReplicaId, FollowerStream>();
+    for (var stream : order) if (mayShare(stream, nowNanos)) byId.put(stream.follower(), stream);
+    Function<FollowerStream, @Nullable FollowerStream> forwarderOf =
+        it -> mayShare(it, nowNanos) ? byId.get(theirs.get(it.follower())) : null;
+    for (var forwarder : List.copyOf(shares.keySet())) {
+      if (!forwarder.equals(forwarderOf.apply(forwarder))) dismiss(forwarder, nowNanos);
+    }
+    shares.forEach(
+        (forwarder, share) -> {
+          for (var stream : List.copyOf(share))
+            if (!forwarder.equals(forwarderOf.apply(stream))) takeOut(stream, nowNanos);
+        });
+    for (var stream : List.copyOf(direct)) {
+      if (!(forwarderOf.apply(stream) instanceof FollowerStream forwarder)) continue;
+      var share = shares.computeIfAbsent(forwarder, _ -> new ArrayList<>());
+      if (!stream.equals(forwarder)) share.add(stream);
+      direct.remove(stream);
+    }
+  }
+
+  /** A forwarder is its own. One that is sent to directly has none. */
+  private Map<ReplicaId, ReplicaId> forwarderByFollower() {
+    var forwarders = new HashMap<ReplicaId, ReplicaId>();
+    shares.forEach(
+        (forwarder, share) -> {
+          forwarders.put(forwarder.follower(), forwarder.follower());
+          share.forEach(stream -> forwarders.put(stream.follower(), forwarder.follower()));
+        });
+    return forwarders;
   }
 
   void speak(OptionalLong asOfNanos, boolean tellCommit, long nowNanos) {

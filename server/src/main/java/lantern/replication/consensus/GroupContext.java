@@ -31,6 +31,7 @@ final class GroupContext {
   final Formation formation = new Formation(this);
   final CondemnedEpochs condemned = new CondemnedEpochs();
   final Tenures tenures = new Tenures(this);
+  final Teams teams = new Teams(this);
   final Fence fence;
 
   /** Only to raise the term of a recovery, and to date an epoch. It may be wrong by any amount. */
@@ -41,7 +42,10 @@ final class GroupContext {
    */
   boolean willingToLead;
 
-  /** How many lanes it leads or passes on. Leaders choose the forwarders that have fewest. */
+  /**
+   * How many lanes, or {@link Teams}, it leads or passes on. Leaders choose the forwarders that
+   * have fewest.
+   */
   int lanesSent;
 
   /** The replicas that an operator has declared gone for good. */
@@ -82,6 +86,11 @@ final class GroupContext {
 
   boolean reaches(ReplicaId id) {
     return id.equals(self) || mesh.link(id) != null;
+  }
+
+  /** Whether the region is so large that leaders send through forwarders. */
+  boolean passesEntriesOn() {
+    return neighbours.size() + 1 >= topology.layout().forwardingFrom();
   }
 
   Epoch drawEpoch() {
