@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +34,11 @@ final class Fanout {
   /** For so long, one that was late is sent to directly, and one that was slow is passed over. */
   private static final long REMEMBER_NANOS = MILLISECONDS.toNanos(3000);
 
-  /** Among 40, no replica need send more lanes than this, so being prompt earns it no more. */
-  private static final int FAIR_LANES = 2;
-
   /** Each lane's starts at another follower, so that they share the work. */
   private final List<FollowerStream> order;
 
   private final int forwardersWanted;
+  private final Teams teams;
 
   /** Each forwarder, and the followers that it passes appends on to. */
   private final Map<FollowerStream, List<FollowerStream>> shares = new LinkedHashMap<>();
@@ -59,6 +58,7 @@ final class Fanout {
   Fanout(Group group, Collection<FollowerStream> streams) {
     var topology = group.host.topology;
     this.forwardersWanted = group.host.passesEntriesOn() ? topology.layout().forwarders() : 0;
+    this.teams = group.host.teams;
     this.order = new ArrayList<>(streams);
     direct.addAll(streams);
     var lane = group.lane.id();
@@ -172,14 +172,14 @@ final class Fanout {
     return shares.getOrDefault(forwarder, List.of()).stream().allMatch(it -> it.pace().isSlow())
         || (bestCandidate(nowNanos) instanceof FollowerStream other
             && isSteady(other, nowNanos)
-            && lanesSent(other) < FAIR_LANES);
+            && lanesSent(other) < fairLanes());
   }
 
   /** Several leaders may choose the same forwarder before any hears of the others' choice. */
   private boolean isOverloaded(FollowerStream forwarder, long nowNanos) {
-    return lanesSent(forwarder) > FAIR_LANES + 1
+    return lanesSent(forwarder) > 2 * fairLanes() - 1
         && bestCandidate(nowNanos) instanceof FollowerStream other
-        && lanesSent(other) < FAIR_LANES;
+        && lanesSent(other) < fairLanes();
   }
 
   /**
@@ -193,7 +193,7 @@ final class Fanout {
         .filter(it -> !it.isSlowByItself())
         .min(
             Comparator.comparing((FollowerStream it) -> it.pace().isSlow())
-                .thenComparing(it -> !isSteady(it, nowNanos) || lanesSent(it) >= FAIR_LANES)
+                .thenComparing(it -> !isSteady(it, nowNanos) || lanesSent(it) >= fairLanes())
                 .thenComparingInt(Fanout::lanesSent)
                 .thenComparingLong(it -> Math.max(forgottenNanos, it.pace().slowAtNanos())))
         .orElse(null);
@@ -232,6 +232,11 @@ final class Fanout {
 
   private static boolean mayShare(FollowerStream stream, long nowNanos) {
     return stream.isFit(nowNanos) && nowNanos - stream.pace().lateAtNanos() > REMEMBER_NANOS;
+  }
+
+  /** Among 40, no replica need send more lanes or teams, so being prompt earns it no more. */
+  private int fairLanes() {
+    return teams.count(_ -> true) > LaneCounts.RECOMMENDED ? 2 : 1;
   }
 
   private static int lanesSent(FollowerStream stream) {
