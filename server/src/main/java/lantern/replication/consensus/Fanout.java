@@ -57,7 +57,8 @@ final class Fanout {
 
   Fanout(Group group, Collection<FollowerStream> streams) {
     var topology = group.host.topology;
-    this.forwardersWanted = group.host.passesEntriesOn() ? topology.layout().forwarders() : 0;
+    var layout = topology.layout();
+    this.forwardersWanted = streams.size() + 1 >= layout.forwardingFrom() ? layout.forwarders() : 0;
     this.teams = group.host.teams;
     this.order = new ArrayList<>(streams);
     direct.addAll(streams);

@@ -88,11 +88,6 @@ final class GroupContext {
     return id.equals(self) || mesh.link(id) != null;
   }
 
-  /** Whether the region is so large that leaders send through forwarders. */
-  boolean passesEntriesOn() {
-    return neighbours.size() + 1 >= topology.layout().forwardingFrom();
-  }
-
   Epoch drawEpoch() {
     return Epoch.dated(wallMillis.getAsLong(), drawName())
         .voidingOlderTokens(!formation.needsNoOrder());

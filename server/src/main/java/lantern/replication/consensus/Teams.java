@@ -7,10 +7,10 @@ import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.LaneCounts;
 
 /**
- * In a large region, a home of four or eight lanes is led as if it had two. Each lane is in the
- * team of one of the first two, its captain, and takes that lane's leader and forwarders. A team's
- * entries then share each packet and each fsync. It only saves work: every lane is still elected
- * and committed by itself. See journal/lanes-in-teams.md.
+ * In the largest regions, a home of four or eight lanes is led as if it had two. Each lane is in
+ * the team of one of the first two, its captain, and takes that lane's leader and forwarders. A
+ * team's entries then share each packet and each fsync. It only saves work: every lane is still
+ * elected and committed by itself. See journal/lanes-in-teams.md.
  */
 final class Teams {
   private final GroupContext host;
@@ -30,7 +30,7 @@ final class Teams {
     int number = group.lane.id().number();
     boolean follows =
         number >= LaneCounts.RECOMMENDED
-            && host.passesEntriesOn()
+            && host.neighbours.size() + 1 >= host.topology.layout().fourColumnsFrom()
             && host.levels.allows(FeatureLevel.RELEASE_0_8);
     return follows ? groups.get(number % LaneCounts.RECOMMENDED) : group;
   }

@@ -20,6 +20,7 @@ import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Layout;
 import lantern.base.cluster.Levels;
 import lantern.base.peer.Service;
 import lantern.sim.Machine;
@@ -33,6 +34,7 @@ class ForwardingTest {
   private static final int EVENT_BYTES = 4000;
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long LATE_NANOS = MILLISECONDS.toNanos(240);
+  private static final Layout TEAMS_FROM_16 = new Layout(16, 16, 3, 16, 6);
 
   private record Copy(Machine from, Machine to) {}
 
@@ -193,7 +195,7 @@ class ForwardingTest {
 
   @Test
   void aTeamHasOneLeaderAndOneTreeAlsoAfterItsLeaderHasDied() {
-    try (var _ = start(Settings.of(16).withLanes(8))) {
+    try (var _ = start(Settings.of(16).withLanes(8).with(TEAMS_FROM_16))) {
       assertTwoTeams();
       world.leaders(world.topology.lanes().getFirst()).getFirst().kill();
       world.runFor(ofSeconds(5));
@@ -203,7 +205,7 @@ class ForwardingTest {
 
   @Test
   void aTeamsLaneDoesWithoutForwardersThatFreeze() {
-    try (var _ = start(Settings.of(20).withLanes(4))) {
+    try (var _ = start(Settings.of(20).withLanes(4).with(TEAMS_FROM_16))) {
       lane = world.topology.lanes().getLast();
       leader = world.leaders(lane).getFirst();
       publish();
