@@ -1,5 +1,7 @@
 # One entry in flight
 
+Large batches [now overlap](batches-in-flight.md).
+
 ## The problem
 
 A leader numbers events and checks keys against what came before. With several batches in flight,
