@@ -3,5 +3,6 @@ lanes: 2
 auth: none
 client_tls: none
 peer_tls: none
+lanes: 2 # As `lantern init` writes.
 regions:
   home: # bench/compare adds the replicas.
