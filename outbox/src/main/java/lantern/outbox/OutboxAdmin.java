@@ -2,7 +2,6 @@ package lantern.outbox;
 
 import static java.util.stream.Collectors.toMap;
 
-import com.sun.net.httpserver.HttpExchange;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -13,6 +12,7 @@ import java.util.function.Supplier;
 import lantern.base.access.Access;
 import lantern.node.admin.Admin;
 import lantern.node.admin.AdminReply;
+import lantern.node.admin.AdminRequest;
 import lantern.node.admin.Exposition;
 import lantern.node.admin.Guard;
 
@@ -23,7 +23,7 @@ public record OutboxAdmin(Supplier<Report> relay) {
     return Admin.start(resolved, new Guard(Access.OFF, this::route));
   }
 
-  private Optional<AdminReply> route(String method, String path, HttpExchange exchange)
+  private Optional<AdminReply> route(String method, String path, AdminRequest request)
       throws IOException {
     return Optional.ofNullable(
         switch (method + " " + path) {

@@ -58,7 +58,10 @@ final class ControlServer implements AutoCloseable {
   private void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
       var reply = isOwn(exchange) ? answer(exchange) : AdminReply.text(403, "not for other sites");
-      reply.send(exchange);
+      reply.forEachHeader(exchange.getResponseHeaders()::set);
+      boolean headOnly = exchange.getRequestMethod().equals("HEAD");
+      exchange.sendResponseHeaders(reply.status(), headOnly ? -1 : reply.body().length);
+      if (!headOnly) exchange.getResponseBody().write(reply.body());
     }
   }
 

@@ -1,6 +1,15 @@
 package lantern.node.admin;
 
-import com.sun.net.httpserver.HttpServer;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -17,6 +26,7 @@ import lantern.base.meter.Meters;
 import lantern.base.topic.Freshness;
 import lantern.edge.port.PortReport;
 import lantern.edge.port.records.SupportDesk;
+import lantern.edge.port.wire.Transport;
 import lantern.node.net.NetworkReport;
 import lantern.node.replica.Controls;
 import lantern.slices.consume.UpstreamReport;
@@ -24,17 +34,11 @@ import lantern.slices.serve.Departures;
 import lantern.slices.serve.SliceService;
 import lantern.storage.disk.DiskReport;
 import lantern.storage.index.IndexReport;
+import org.jspecify.annotations.Nullable;
 
 /** An admin port. It shares no thread with clients, so it answers during a storm. */
 public final class Admin implements AutoCloseable {
-  static {
-    // The JDK's server takes its limits only this way.
-    System.setProperty("jdk.httpserver.maxConnections", "256");
-    System.setProperty("sun.net.httpserver.maxReqTime", "10");
-    System.setProperty("sun.net.httpserver.maxRspTime", "30");
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-  }
+  private static final int MAX_CONNECTIONS = 256;
 
   /** The replica to report on. The suppliers are called on the admin port's threads. */
   public record Parts(
@@ -54,17 +58,19 @@ public final class Admin implements AutoCloseable {
       SupportDesk desk,
       Meters meters) {}
 
-  private final HttpServer server;
+  private final Transport transport = Transport.best();
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("admin"), transport.forPublishers());
+  private final ServerSocketChannel listener = transport.newListener();
   private final Guard guard;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("admin").factory());
 
-  private Admin(HttpServer server, Guard guard) {
-    this.server = server;
+  private int connections;
+
+  private Admin(Guard guard) {
     this.guard = guard;
-    server.createContext("/", guard);
-    server.setExecutor(threads);
-    server.start();
   }
 
   public static Admin start(InetSocketAddress bind, Parts parts) throws IOException {
@@ -72,23 +78,47 @@ public final class Admin implements AutoCloseable {
   }
 
   public static Admin start(InetSocketAddress bind, Guard guard) throws IOException {
-    try {
-      return new Admin(HttpServer.create(bind, 0), guard);
-    } catch (IOException e) {
-      throw new BindException(
-          "cannot listen on the admin address %s: %s"
-              .formatted(Notation.hostAndPort(bind), e.getMessage()));
-    }
+    var admin = new Admin(guard);
+    if (!(admin.listen(bind) instanceof Throwable failure)) return admin;
+    admin.close();
+    throw new BindException(
+        "cannot listen on the admin address %s: %s"
+            .formatted(Notation.hostAndPort(bind), failure.getMessage()));
   }
 
   public InetSocketAddress address() {
-    return server.getAddress();
+    return listener.localAddress();
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    loop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     threads.shutdownNow();
     guard.router().close();
+  }
+
+  /** Returns why it cannot, or null. */
+  private @Nullable Throwable listen(InetSocketAddress bind) {
+    var initializer =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            admit(channel);
+          }
+        };
+    return new ServerBootstrap()
+        .group(loop)
+        .channelFactory(() -> listener)
+        .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+        .childHandler(initializer)
+        .bind(bind)
+        .awaitUninterruptibly()
+        .cause();
+  }
+
+  private void admit(Channel channel) {
+    channel.closeFuture().addListener(_ -> connections--);
+    if (++connections > MAX_CONNECTIONS) channel.close();
+    else AdminConnection.install(channel, guard, threads);
   }
 }

@@ -2,9 +2,8 @@ package lantern.node.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import java.io.IOException;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** An answer on the admin port. */
 public record AdminReply(int status, String contentType, byte[] body) {
@@ -16,12 +15,14 @@ public record AdminReply(int status, String contentType, byte[] body) {
       "default-src 'self'; connect-src 'self' http://127.0.0.1:* ws://127.0.0.1:*;"
           + " frame-ancestors 'none'";
 
+  static final AdminReply READY = text(200, "ready");
+
   public static AdminReply text(int status, String line) {
     return new AdminReply(status, "text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8));
   }
 
   public static AdminReply readiness(Optional<String> notReady) {
-    return notReady.map(why -> text(503, why)).orElse(text(200, "ready"));
+    return notReady.map(why -> text(503, why)).orElse(READY);
   }
 
   public static AdminReply json(int status, Object value) {
@@ -32,15 +33,11 @@ public record AdminReply(int status, String contentType, byte[] body) {
     return json(status, new AdminError(code, message));
   }
 
-  public void send(HttpExchange exchange) throws IOException {
-    var headers = exchange.getResponseHeaders();
-    headers.set("Content-Type", contentType);
-    headers.set("Cache-Control", "no-store");
-    headers.set("X-Content-Type-Options", "nosniff");
-    headers.set("Content-Security-Policy", CONTENT_POLICY);
-    if (status == 401) headers.set("WWW-Authenticate", "Bearer");
-    boolean headOnly = exchange.getRequestMethod().equals("HEAD");
-    exchange.sendResponseHeaders(status, headOnly ? -1 : body.length);
-    if (!headOnly) exchange.getResponseBody().write(body);
+  public void forEachHeader(BiConsumer<String, String> header) {
+    header.accept("Content-Type", contentType);
+    header.accept("Cache-Control", "no-store");
+    header.accept("X-Content-Type-Options", "nosniff");
+    header.accept("Content-Security-Policy", CONTENT_POLICY);
+    if (status == 401) header.accept("WWW-Authenticate", "Bearer");
   }
 }

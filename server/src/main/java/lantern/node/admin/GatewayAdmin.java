@@ -1,6 +1,5 @@
 package lantern.node.admin;
 
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -96,7 +95,7 @@ public final class GatewayAdmin {
     return Duration.ofNanos(System.nanoTime() - startedNanos).toMillis();
   }
 
-  private Optional<AdminReply> route(String method, String path, HttpExchange exchange)
+  private Optional<AdminReply> route(String method, String path, AdminRequest request)
       throws IOException, ReplicaProbe.Stuck {
     return Optional.ofNullable(
         switch (method + " " + path) {
@@ -107,7 +106,7 @@ public final class GatewayAdmin {
           case "GET /readyz" -> AdminReply.readiness(parts.notReady.get());
           case "GET /metrics" -> metrics(upstream());
           case "GET /v1/state" -> AdminReply.json(200, state(upstream()));
-          default -> support.route(method, path, exchange).orElse(null);
+          default -> support.route(method, path, request).orElse(null);
         });
   }
 

@@ -1,12 +1,9 @@
 package lantern.node.admin;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -20,7 +17,7 @@ import lantern.edge.revocation.RequestPasses.Ruling;
 import lantern.edge.revocation.RequestPasses.Use;
 
 /** Keeps {@code /v1/} for admin tokens, and turns a failure into a reply. */
-public record Guard(Access access, Revoked revoked, Router router) implements HttpHandler {
+public record Guard(Access access, Revoked revoked, Router router) {
   private static final Logger LOG = System.getLogger(Guard.class.getName());
   private static final Pattern BEARER = Pattern.compile("(?i)Bearer +([\\w.-]+)");
 
@@ -40,43 +37,45 @@ public record Guard(Access access, Revoked revoked, Router router) implements Ht
   /** The paths of a replica's admin port, or of a gateway's. */
   public interface Router extends AutoCloseable {
     /** Empty if there is no such path for this method. */
-    Optional<AdminReply> route(String method, String path, HttpExchange exchange)
+    Optional<AdminReply> route(String method, String path, AdminRequest request)
         throws IOException, ReplicaProbe.Stuck;
+
+    /** Whether {@code /readyz} would give 200, if that is known. It must not block. */
+    default boolean isSurelyReady() {
+      return false;
+    }
 
     @Override
     default void close() {}
   }
 
-  @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      answer(exchange).send(exchange);
-    }
+  /** Whether it is a balancer's check, and is known with no wait to get a 200. */
+  boolean passesAtOnce(String method, String url) {
+    return url.equals("/readyz") && routedAs(method).equals("GET") && router.isSurelyReady();
   }
 
-  static Optional<String> bearer(Headers headers) {
-    return Optional.ofNullable(headers.getFirst("Authorization"))
+  static Optional<String> bearer(HttpHeaders headers) {
+    return Optional.ofNullable(headers.get("Authorization"))
         .map(BEARER::matcher)
         .filter(Matcher::matches)
         .map(matcher -> matcher.group(1));
   }
 
-  private AdminReply answer(HttpExchange exchange) throws IOException {
+  AdminReply answer(AdminRequest request) {
     try {
-      return route(exchange);
+      return route(request);
     } catch (ReplicaProbe.Stuck e) {
       return AdminReply.error(503, "not_ready", ReplicaProbe.Stuck.ADVICE);
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.log(Level.ERROR, "an admin request failed", e);
       return AdminReply.error(500, "internal", "its admin port failed; see its log");
     }
   }
 
-  private AdminReply route(HttpExchange exchange) throws IOException, ReplicaProbe.Stuck {
-    String path = exchange.getRequestURI().getRawPath();
+  private AdminReply route(AdminRequest request) throws IOException, ReplicaProbe.Stuck {
+    String path = request.path();
     if (path.startsWith("/v1/") && access.isOn()) {
-      Verdict verdict =
-          bearer(exchange.getRequestHeaders()).map(access::verify).orElse(Verdict.NO_TOKEN);
+      Verdict verdict = bearer(request.headers()).map(access::verify).orElse(Verdict.NO_TOKEN);
       if (verdict instanceof Verdict.Refused(String cause)) {
         return AdminReply.error(401, "unauthorized", "needs a valid admin token: " + cause);
       }
@@ -84,25 +83,29 @@ public record Guard(Access access, Revoked revoked, Router router) implements Ht
         if (!grant.isAdmin())
           return AdminReply.error(
               403, "forbidden", "the token lacks `admin`, or auth.admin_key has not signed it");
-        var objection = RevocationCheck.objection(revoked, grant.id(), exchange);
+        var objection = RevocationCheck.objection(revoked, grant.id(), request);
         if (objection.isPresent()) return objection.get();
       }
     }
-    // HAProxy's health checks are OPTIONS by default.
-    String method = exchange.getRequestMethod().replace("HEAD", "GET").replace("OPTIONS", "GET");
-    return (path.equals("/") ? root(method, exchange) : router.route(method, path, exchange))
+    String method = routedAs(request.method());
+    return (path.equals("/") ? root(method, request) : router.route(method, path, request))
         .orElseGet(() -> AdminReply.error(404, "not_found", "no such path for this method"));
   }
 
+  /** HAProxy's health checks are OPTIONS by default. */
+  private static String routedAs(String method) {
+    return method.replace("HEAD", "GET").replace("OPTIONS", "GET");
+  }
+
   /** Most load balancers check {@code /} by default, so only a browser is spared a 503 there. */
-  private Optional<AdminReply> root(String method, HttpExchange exchange)
+  private Optional<AdminReply> root(String method, AdminRequest request)
       throws IOException, ReplicaProbe.Stuck {
-    Optional<AdminReply> page = router.route(method, "/", exchange);
-    var accept = exchange.getRequestHeaders().getOrDefault("Accept", List.of());
+    Optional<AdminReply> page = router.route(method, "/", request);
+    var accept = request.headers().getAll("Accept");
     if (page.isPresent() && accept.stream().anyMatch(line -> line.contains("text/html")))
       return page;
     return router
-        .route(method, "/readyz", exchange)
+        .route(method, "/readyz", request)
         .map(readiness -> readiness.status() == 200 ? page.orElse(readiness) : readiness);
   }
 }

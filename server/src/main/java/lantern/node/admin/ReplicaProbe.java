@@ -51,11 +51,14 @@ public final class ReplicaProbe {
   }
 
   /** Between the core's answers, it goes by what the client port does, and wakes no thread. */
+  boolean isSurelyReady() {
+    boolean isCoreHeard = System.nanoTime() - askCoreAtNanos < 0;
+    return isCoreHeard && parts.controls().isReady() && parts.security().hasKeys();
+  }
+
   Optional<String> notReady() throws Stuck {
+    if (isSurelyReady()) return Optional.empty();
     long nowNanos = System.nanoTime();
-    boolean isCoreHeard = nowNanos - askCoreAtNanos < 0;
-    if (isCoreHeard && parts.controls().isReady() && parts.security().hasKeys())
-      return Optional.empty();
     var why = notReady(report());
     askCoreAtNanos = why.isEmpty() ? nowNanos + READY_HOLDS.toNanos() : nowNanos;
     return why;

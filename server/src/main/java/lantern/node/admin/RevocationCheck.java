@@ -2,8 +2,6 @@ package lantern.node.admin;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.net.httpserver.HttpExchange;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Optional;
 import lantern.base.cluster.Region;
@@ -29,12 +27,12 @@ final class RevocationCheck {
 
   private RevocationCheck() {}
 
-  static Optional<AdminReply> objection(Guard.Revoked revoked, TokenId token, HttpExchange exchange)
-      throws IOException, ReplicaProbe.Stuck {
+  static Optional<AdminReply> objection(Guard.Revoked revoked, TokenId token, AdminRequest request)
+      throws ReplicaProbe.Stuck {
     if (!token.isRevocable()) return Optional.empty();
-    String path = exchange.getRequestURI().getRawPath();
+    String path = request.path();
     boolean mayLose =
-        path.equals("/v1/config") || (path.equals("/v1/members") && mayLoseEvents(exchange));
+        path.equals("/v1/config") || (path.equals("/v1/members") && mayLoseEvents(request));
     Use use =
         switch (path) {
           case "/v1/state", "/v1/cluster" -> Use.REPAIRING;
@@ -42,7 +40,7 @@ final class RevocationCheck {
           case "/v1/topic" -> Use.READING;
           default -> Use.WRITING;
         };
-    Optional<Region> home = use == Use.READING ? homeOfTopic(exchange) : Optional.empty();
+    Optional<Region> home = use == Use.READING ? homeOfTopic(request) : Optional.empty();
     // A new token may wait as long for its lookups as the port waits for a stuck thread.
     Ruling ruling =
         revoked
@@ -62,21 +60,18 @@ final class RevocationCheck {
     };
   }
 
-  /** It leaves the body to be read again. */
-  private static boolean mayLoseEvents(HttpExchange exchange) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(Routes.CHANGE_MAX_BYTES);
-    exchange.setStreams(new ByteArrayInputStream(body), null);
+  private static boolean mayLoseEvents(AdminRequest request) {
     try {
-      var request = Json.read(body, ChangeRequest.class);
-      return request.gone() != null || request.acceptLoss();
+      var change = Json.read(request.body(), ChangeRequest.class);
+      return change.gone() != null || change.acceptLoss();
     } catch (IOException refusedByItsRoute) {
       return false;
     }
   }
 
-  private static Optional<Region> homeOfTopic(HttpExchange exchange) {
+  private static Optional<Region> homeOfTopic(AdminRequest request) {
     try {
-      return SupportRoutes.topicQuery(exchange.getRequestURI()).topic().map(Topic::home);
+      return SupportRoutes.topicQuery(request.url()).topic().map(Topic::home);
     } catch (Refusal refusedByItsRoute) {
       return Optional.empty();
     }

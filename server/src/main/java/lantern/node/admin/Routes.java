@@ -1,7 +1,5 @@
 package lantern.node.admin;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -15,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What each path of a replica's admin port answers. */
 final class Routes implements Guard.Router {
-  static final int CHANGE_MAX_BYTES = 16 * 1024;
-
   /** Each holds the state of every replica. */
   private static final int VIEWS_MAX_AT_ONCE = 16;
 
@@ -60,18 +56,23 @@ final class Routes implements Guard.Router {
   }
 
   @Override
-  public Optional<AdminReply> route(String method, String path, HttpExchange exchange)
+  public boolean isSurelyReady() {
+    return probe.isSurelyReady();
+  }
+
+  @Override
+  public Optional<AdminReply> route(String method, String path, AdminRequest request)
       throws IOException, ReplicaProbe.Stuck {
-    var forSupport = support.route(method, path, exchange);
+    var forSupport = support.route(method, path, request);
     if (forSupport.isPresent()) return forSupport;
-    var token = Guard.bearer(exchange.getRequestHeaders());
+    var token = Guard.bearer(request.headers());
     return Optional.ofNullable(
         switch (method + " " + path) {
           case "GET /healthz" -> health();
           case "GET /readyz" -> AdminReply.readiness(probe.notReady());
           case "GET /votez" ->
               probe
-                  .notVoting("non_voter=ok".equals(exchange.getRequestURI().getQuery()))
+                  .notVoting("non_voter=ok".equals(request.url().getQuery()))
                   .map(why -> AdminReply.text(503, why))
                   .orElse(AdminReply.text(200, "ok"));
           case "GET /stopz" ->
@@ -87,15 +88,15 @@ final class Routes implements Guard.Router {
               askingAll(
                   () ->
                       support.reply(
-                          url -> new ClusterInquiry(client(), token).connections(url), exchange));
+                          url -> new ClusterInquiry(client(), token).connections(url), request));
           case "GET /v1/cluster/usage" ->
               askingAll(
                   () ->
                       support.reply(
-                          url -> new ClusterInquiry(client(), token).usage(url), exchange));
-          case "POST /v1/members" -> isFromTool(exchange) ? change(exchange) : NOT_FROM_TOOL;
-          case "POST /v1/upgrade" -> isFromTool(exchange) ? finishUpgrade() : NOT_FROM_TOOL;
-          case "POST /v1/config" -> isFromTool(exchange) ? apply(exchange) : NOT_FROM_TOOL;
+                          url -> new ClusterInquiry(client(), token).usage(url), request));
+          case "POST /v1/members" -> isFromTool(request) ? change(request) : NOT_FROM_TOOL;
+          case "POST /v1/upgrade" -> isFromTool(request) ? finishUpgrade() : NOT_FROM_TOOL;
+          case "POST /v1/config" -> isFromTool(request) ? apply(request) : NOT_FROM_TOOL;
           default -> method.equals("GET") ? ConsoleFiles.find(path).orElse(null) : null;
         });
   }
@@ -118,24 +119,22 @@ final class Routes implements Guard.Router {
   /**
    * Browsers put an Origin on every POST, even to a host whose name the page has rebound to ours.
    */
-  private static boolean isFromTool(HttpExchange exchange) {
-    Headers headers = exchange.getRequestHeaders();
-    String type = headers.getFirst("Content-Type");
-    return !headers.containsKey("Origin") && type != null && type.startsWith("application/json");
+  private static boolean isFromTool(AdminRequest request) {
+    var headers = request.headers();
+    String type = headers.get("Content-Type");
+    return !headers.contains("Origin") && type != null && type.startsWith("application/json");
   }
 
-  private AdminReply apply(HttpExchange exchange) {
-    ApplyRequest request;
+  private AdminReply apply(AdminRequest request) {
+    ApplyRequest order;
     try {
-      request =
-          Json.read(exchange.getRequestBody().readNBytes(CHANGE_MAX_BYTES), ApplyRequest.class);
+      order = Json.read(request.body(), ApplyRequest.class);
     } catch (IOException e) {
-      request = new ApplyRequest(null);
+      order = new ApplyRequest(null);
     }
-    if (request.apply() == null)
+    if (order.apply() == null)
       return AdminReply.error(400, "bad_request", "send {\"apply\": CONFIG_ID}");
-    if (config.apply(request.apply()))
-      return AdminReply.json(202, Map.of("apply", request.apply()));
+    if (config.apply(order.apply())) return AdminReply.json(202, Map.of("apply", order.apply()));
     return AdminReply.error(409, "refused", self + " has another config file");
   }
 
@@ -144,20 +143,19 @@ final class Routes implements Guard.Router {
     return AdminReply.json(202, Map.of());
   }
 
-  private AdminReply change(HttpExchange exchange) throws IOException, ReplicaProbe.Stuck {
-    ChangeRequest request;
+  private AdminReply change(AdminRequest request) throws ReplicaProbe.Stuck {
+    ChangeRequest order;
     Change change;
     try {
-      byte[] body = exchange.getRequestBody().readNBytes(CHANGE_MAX_BYTES);
-      request = Json.read(body, ChangeRequest.class);
-      change = request.toChange();
+      order = Json.read(request.body(), ChangeRequest.class);
+      change = order.toChange();
     } catch (IOException | IllegalArgumentException e) {
       return AdminReply.error(
           400,
           "bad_request",
           "send {\"add\": ID}, {\"remove\": ID}, {\"gone\": [ID, ...]} or {\"form\": [ID, ...]}");
     }
-    if (request.cluster() != null && !request.cluster().equals(config.get().cluster())) {
+    if (order.cluster() != null && !order.cluster().equals(config.get().cluster())) {
       return AdminReply.error(
           409,
           "refused",
@@ -166,7 +164,7 @@ final class Routes implements Guard.Router {
     }
     return ReplicaProbe.await(controls.change(change))
         .map(reason -> AdminReply.error(409, "refused", reason))
-        .orElse(AdminReply.json(202, request));
+        .orElse(AdminReply.json(202, order));
   }
 
   private synchronized AdminClient client() {

@@ -1,6 +1,5 @@
 package lantern.node.admin;
 
-import com.sun.net.httpserver.HttpExchange;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
@@ -48,7 +47,7 @@ record SupportRoutes(
   }
 
   /** Empty if the path is not one of these. The guard has checked that the token is an admin's. */
-  Optional<AdminReply> route(String method, String path, HttpExchange exchange)
+  Optional<AdminReply> route(String method, String path, AdminRequest request)
       throws ReplicaProbe.Stuck {
     Question question =
         switch (method + " " + path) {
@@ -56,11 +55,10 @@ record SupportRoutes(
               url -> connections(AdminQuery.of(url, "sub", "topic", "limit"));
           case "GET /v1/usage" ->
               url -> usage(AdminQuery.of(url, "after", "project", "busiest", "limit"));
-          case "GET /v1/topic" ->
-              url -> topic(topicQuery(url), Guard.bearer(exchange.getRequestHeaders()));
+          case "GET /v1/topic" -> url -> topic(topicQuery(url), Guard.bearer(request.headers()));
           default -> null;
         };
-    return question == null ? Optional.empty() : Optional.of(reply(question, exchange));
+    return question == null ? Optional.empty() : Optional.of(reply(question, request));
   }
 
   static AdminQuery topicQuery(URI url) throws Refusal {
@@ -68,13 +66,13 @@ record SupportRoutes(
   }
 
   /** With auth off, nothing else would stop a page that has pointed its own name at this port. */
-  AdminReply reply(Question question, HttpExchange exchange) throws ReplicaProbe.Stuck {
-    var headers = exchange.getRequestHeaders();
-    var objection = origins.get().objection(headers.getFirst("Origin"), headers.getFirst("Host"));
+  AdminReply reply(Question question, AdminRequest request) throws ReplicaProbe.Stuck {
+    var headers = request.headers();
+    var objection = origins.get().objection(headers.get("Origin"), headers.get("Host"));
     if (!access.isOn() && objection.isPresent())
       return AdminReply.error(403, "forbidden", objection.get());
     try {
-      return AdminReply.json(200, question.answer(exchange.getRequestURI()));
+      return AdminReply.json(200, question.answer(request.url()));
     } catch (Refusal refusal) {
       var code = refusal.code();
       return AdminReply.error(code.httpStatus(), JsonWriter.wireName(code), refusal.advice());

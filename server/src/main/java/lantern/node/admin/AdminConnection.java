@@ -1,0 +1,189 @@
+package lantern.node.admin;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to an admin port, whose requests are answered one at a time. A balancer's check is
+ * answered on the port's thread. Anything else may block, and so has a thread of its own.
+ */
+final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(10);
+
+  /** For each later request to come, and for each answer to leave. */
+  private static final long STEP_NANOS = SECONDS.toNanos(30);
+
+  private static final int MAX_PIPELINED = 16;
+  private static final HttpDecoderConfig DECODING =
+      new HttpDecoderConfig().setMaxInitialLineLength(32 * 1024).setMaxHeaderSize(32 * 1024);
+
+  private static final AdminReply MALFORMED =
+      AdminReply.error(400, "bad_request", "send valid HTTP, with at most 32 KiB of headers");
+
+  private static final byte[] READY = encode(AdminReply.READY, true, false);
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
+
+  /**
+   * @param body null if the request is malformed
+   */
+  private record Asked(HttpRequest head, byte @Nullable [] body, boolean isLast) {}
+
+  private final Channel channel;
+  private final Guard guard;
+  private final Executor threads;
+
+  /** The first is being answered. */
+  private final ArrayDeque<Asked> asked = new ArrayDeque<>();
+
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private @Nullable HttpRequest head;
+  private @Nullable Future<?> alarm;
+  private long deadlineNanos;
+  private boolean takesNoMore;
+
+  private AdminConnection(Channel channel, Guard guard, Executor threads) {
+    this.channel = channel;
+    this.guard = guard;
+    this.threads = threads;
+  }
+
+  static void install(Channel channel, Guard guard, Executor threads) {
+    var connection = new AdminConnection(channel, guard, threads);
+    channel.pipeline().addLast(new HttpRequestDecoder(DECODING), connection);
+    connection.allow(FIRST_REQUEST_NANOS);
+    connection.closeIfLate();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (takesNoMore) return;
+    if (part instanceof HttpRequest request) begin(request);
+    if (part instanceof HttpContent content) keep(content);
+    boolean isWellFormed = part.decoderResult().isSuccess();
+    if (head != null && (part instanceof LastHttpContent || !isWellFormed))
+      take(head, isWellFormed);
+  }
+
+  /** A client that has finished sending may still want its answers. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof ChannelInputShutdownEvent)) return;
+    takesNoMore = true;
+    if (asked.isEmpty()) channel.close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (alarm != null) alarm.cancel(false);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    channel.close();
+  }
+
+  private void begin(HttpRequest request) {
+    head = request;
+    if (asked.isEmpty() && HttpUtil.is100ContinueExpected(request))
+      channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
+  }
+
+  private void keep(HttpContent part) {
+    var bytes = part.content();
+    int length = Math.min(bytes.readableBytes(), AdminRequest.BODY_MAX_BYTES - body.size());
+    if (length > 0) body.writeBytes(ByteBufUtil.getBytes(bytes, bytes.readerIndex(), length));
+  }
+
+  private void take(HttpRequest request, boolean isWellFormed) {
+    takesNoMore =
+        !isWellFormed || !HttpUtil.isKeepAlive(request) || asked.size() + 1 == MAX_PIPELINED;
+    asked.addLast(new Asked(request, isWellFormed ? body.toByteArray() : null, takesNoMore));
+    body.reset();
+    if (asked.size() == 1) answerFirst();
+  }
+
+  private void answerFirst() {
+    allow(STEP_NANOS);
+    Asked first = asked.getFirst();
+    boolean withBody = !first.head.method().equals(HttpMethod.HEAD);
+    if (first.body != null && guard.passesAtOnce(first.head.method().name(), first.head.uri())) {
+      send(withBody && !first.isLast ? READY : encode(AdminReply.READY, withBody, first.isLast));
+      return;
+    }
+    threads.execute(
+        () -> {
+          byte[] reply = encode(answerTo(first), withBody, first.isLast);
+          if (channel.isOpen()) channel.eventLoop().execute(() -> send(reply));
+        });
+  }
+
+  private AdminReply answerTo(Asked one) {
+    if (one.body == null) return MALFORMED;
+    try {
+      var url = new URI(one.head.uri());
+      return guard.answer(
+          new AdminRequest(one.head.method().name(), url, one.head.headers(), one.body));
+    } catch (URISyntaxException _) {
+      return MALFORMED;
+    }
+  }
+
+  private void send(byte[] reply) {
+    channel
+        .writeAndFlush(Unpooled.wrappedBuffer(reply))
+        .addListener(written -> goOn(written.isSuccess()));
+  }
+
+  private void goOn(boolean hasWritten) {
+    asked.removeFirst();
+    allow(STEP_NANOS);
+    if (!hasWritten || (takesNoMore && asked.isEmpty())) channel.close();
+    else if (!asked.isEmpty()) answerFirst();
+  }
+
+  private void allow(long nanos) {
+    deadlineNanos = System.nanoTime() + nanos;
+  }
+
+  private void closeIfLate() {
+    long leftNanos = deadlineNanos - System.nanoTime();
+    if (leftNanos <= 0) channel.close();
+    else alarm = channel.eventLoop().schedule(this::closeIfLate, leftNanos, NANOSECONDS);
+  }
+
+  private static byte[] encode(AdminReply reply, boolean withBody, boolean isLast) {
+    var head = new StringBuilder("HTTP/1.1 " + HttpResponseStatus.valueOf(reply.status()) + "\r\n");
+    reply.forEachHeader((name, value) -> head.append(name + ": " + value + "\r\n"));
+    head.append("Content-Length: " + reply.body().length + "\r\n");
+    // A client of HTTP/1.0 that asked to keep the connection must be told that it may.
+    head.append(isLast ? "Connection: close\r\n\r\n" : "Connection: keep-alive\r\n\r\n");
+    var bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(head.toString().getBytes(ISO_8859_1));
+    if (withBody) bytes.writeBytes(reply.body());
+    return bytes.toByteArray();
+  }
+}
