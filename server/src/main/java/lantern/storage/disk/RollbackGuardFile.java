@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A rollback guard in files. Each path at which the replica has run has one, so that no two
  * processes write the same, and all are read, so that a volume may come back at any path. One
  * thread of its own writes and another syncs, so that a system disk which hangs stops no replica.
+ * Where the file has no disk of its own to hang, whoever waits for a write makes it.
  */
 final class RollbackGuardFile implements RollbackGuard {
   /** The file that this process writes. */
@@ -89,6 +90,7 @@ final class RollbackGuardFile implements RollbackGuard {
   private final Elsewhere elsewhere;
   private final Thread writer;
   private final Thread syncer;
+  private final Object oneWriteAtATime = new Object();
 
   /** How many readings have been set. Guarded by this, like the next three. */
   private long readingsSet;
@@ -245,11 +247,21 @@ final class RollbackGuardFile implements RollbackGuard {
     own.put(history, reading);
     if (own.size() > KEPT) own.pollFirstEntry();
     readingsSet++;
-    LockSupport.unpark(writer);
+    if (mayHangAlone()) LockSupport.unpark(writer);
   }
 
   @Override
-  public synchronized void awaitWrite() {
+  public void awaitWrite() {
+    if (mayHangAlone()) awaitWriter();
+    else write();
+  }
+
+  /** If not, it is in memory, or it hangs only when the write-ahead log does. */
+  private boolean mayHangAlone() {
+    return ofPlace == GuardState.ON;
+  }
+
+  private synchronized void awaitWriter() {
     long startNanos = System.nanoTime();
     long limitNanos = LONGEST_WAIT.toNanos();
     long debtNanos = Math.max(0, waitsPaidAtNanos - startNanos);
@@ -305,6 +317,12 @@ final class RollbackGuardFile implements RollbackGuard {
   }
 
   private void write() {
+    synchronized (oneWriteAtATime) {
+      writeLatest();
+    }
+  }
+
+  private void writeLatest() {
     long readings;
     ByteBuffer next;
     synchronized (this) {

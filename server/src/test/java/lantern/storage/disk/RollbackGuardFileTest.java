@@ -1,6 +1,7 @@
 package lantern.storage.disk;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import java.io.IOException;
@@ -23,6 +24,7 @@ class RollbackGuardFileTest {
   private final AtomicInteger failuresLeft = new AtomicInteger();
   private final BlockingQueue<ByteBuffer> written = new LinkedBlockingQueue<>();
   private final BlockingQueue<ByteBuffer> synced = new LinkedBlockingQueue<>();
+  private GuardState place = GuardState.ON;
   private CompletableFuture<Void> writesGoOn = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> syncsGoOn = CompletableFuture.completedFuture(null);
 
@@ -34,6 +36,19 @@ class RollbackGuardFileTest {
         rollbackGuard.set(HISTORY, new RollbackGuard.Reading(position, 1, 1));
 
         assertNotNull(written.poll(60, SECONDS));
+      }
+    }
+  }
+
+  @Test
+  void onTheDataVolumeWhoeverWaitsForAReadingWritesIt() {
+    place = GuardState.ON_DATA_VOLUME;
+    try (var rollbackGuard = open(Duration.ofDays(1))) {
+      for (int position = 1; position <= 100; position++) {
+        rollbackGuard.set(HISTORY, new RollbackGuard.Reading(position, 1, 1));
+        rollbackGuard.awaitWrite();
+
+        assertEquals(position, written.size());
       }
     }
   }
@@ -140,7 +155,7 @@ class RollbackGuardFileTest {
         };
     return new RollbackGuardFile(
         output,
-        GuardState.ON,
+        place,
         new LinkedHashMap<>(),
         new RollbackGuardFile.Elsewhere(Map.of(), false),
         syncEvery);
