@@ -32,6 +32,9 @@ public final class Packer implements AutoCloseable {
    */
   private static final int HASH_LOG = 13;
 
+  /** With its headers, a frame would be no shorter than data that is shorter than this. */
+  private static final int MIN_COMPRESSED_BYTES = 10;
+
   private static final int MAX_FRAMING_BYTES = 64;
   private static final byte[] NONE = {};
 
@@ -193,7 +196,7 @@ public final class Packer implements AutoCloseable {
 
   private void putBlob(ByteBuffer out, byte[] data, @Nullable KeyDigest key, boolean mayCompress) {
     check(data.length <= Batch.MAX_DATA_BYTES, "oversized data is refused before it is numbered");
-    int length = mayCompress ? compress(data) : data.length;
+    int length = mayCompress && data.length >= MIN_COMPRESSED_BYTES ? compress(data) : data.length;
     boolean isCompressed = length < data.length;
     if (!isCompressed) length = data.length;
     int flags = (isCompressed ? Batch.IS_COMPRESSED : 0) | (key == null ? 0 : Batch.HAS_KEY);

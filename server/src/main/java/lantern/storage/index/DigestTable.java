@@ -5,8 +5,10 @@ import static lantern.storage.index.NativeMemory.store;
 
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 
@@ -24,6 +26,10 @@ final class DigestTable implements AutoCloseable {
 
   private static final long SLOT_BYTES = SLOT_WORDS * Long.BYTES;
   private static final int CACHE_LINE_BYTES = 64;
+
+  /** The search for a new digest passes about seven slots. */
+  private static final int TOUCHED_LINES = 4;
+
   private static final int LOW = Long.BYTES;
   private static final int VALUE = 2 * Long.BYTES;
   private static final double FRESH_LOAD = 0.55;
@@ -47,7 +53,9 @@ final class DigestTable implements AutoCloseable {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads in touch().
   private long touched;
 
-  private volatile long size;
+  /** Changed under the lock. A volatile store would wait for each slot's write to end. */
+  private final AtomicLong size = new AtomicLong();
+
   private volatile long sizeBytes;
 
   /** {@code isLive} says, by its low word, whether an entry survives its shard's rebuilding. */
@@ -70,16 +78,15 @@ final class DigestTable implements AutoCloseable {
 
   /** Starts fetching these digests' slots, so that the cache misses overlap. */
   synchronized <T> void touch(List<T> items, ToLongFunction<T> highOf) {
-    long[] slots = new long[2 * items.size()];
+    long[] slots = new long[TOUCHED_LINES * items.size()];
     int found = 0;
     for (var item : items) {
       long high = highOf.applyAsLong(item);
       int shard = shardOf(high);
       if (counts[shard] == 0) continue;
       long slot = firstSlotOf(shard, high);
-      slots[found++] = slot;
-      // A slot may lie across two cache lines, and a probe often goes on to the next.
-      slots[found++] = Math.min(slot + CACHE_LINE_BYTES, endOf(shard) - Long.BYTES);
+      for (int line = 0; line < TOUCHED_LINES; line++)
+        slots[found++] = Math.min(slot + line * CACHE_LINE_BYTES, endOf(shard) - Long.BYTES);
     }
     // Nothing else is in this loop, so the processor has many loads under way at once.
     long sum = 0;
@@ -104,7 +111,7 @@ final class DigestTable implements AutoCloseable {
     if (value > old) write(slot, high, low, value);
     if (old == 0) {
       counts[shard]++;
-      size++;
+      size.lazySet(size.get() + 1);
     }
     return old;
   }
@@ -145,7 +152,7 @@ final class DigestTable implements AutoCloseable {
   }
 
   long size() {
-    return size;
+    return size.get();
   }
 
   long sizeBytes() {
@@ -158,30 +165,44 @@ final class DigestTable implements AutoCloseable {
     freeAll(addresses);
     Arrays.fill(capacities, 0);
     Arrays.fill(counts, 0);
-    size = 0;
+    size.set(0);
     sizeBytes = 0;
   }
 
+  /**
+   * Whether a slot is taken cannot be predicted, so this branches on it as seldom as it can: live
+   * slots are listed by arithmetic, and free ones are found in a bitmap.
+   */
   private synchronized void rebuild(int shard, int extra) {
     long oldStart = addresses[shard];
-    long oldEnd = endOf(shard);
-    int live = 0;
-    for (long old = oldStart; old < oldEnd; old += SLOT_BYTES) if (holdsLive(old)) live++;
-    int wanted = Math.max(live + extra, expectedPerShard);
+    int[] live = new int[counts[shard] + 1];
+    int count = 0;
+    for (int i = 0; i < capacities[shard]; i++) {
+      live[count] = i;
+      count += oneIfLive(oldStart + i * SLOT_BYTES);
+    }
+    int wanted = Math.max(count + extra, expectedPerShard);
     int capacity = wanted == 0 ? 0 : (int) (wanted / FRESH_LOAD) + SPARE_SLOTS;
-    addresses[shard] =
-        capacity == 0 ? NativeMemory.NULL : NativeMemory.zeroed(capacity * SLOT_BYTES);
-    size += live - counts[shard];
-    sizeBytes += (capacity - capacities[shard]) * SLOT_BYTES;
-    capacities[shard] = capacity;
-    counts[shard] = live;
-    for (long old = oldStart; old < oldEnd; old += SLOT_BYTES) {
-      if (!holdsLive(old)) continue;
+    long start = capacity == 0 ? NativeMemory.NULL : NativeMemory.zeroed(capacity * SLOT_BYTES);
+    var taken = new BitSet(capacity);
+    for (int i = 0; i < count; i++) {
+      long old = oldStart + live[i] * SLOT_BYTES;
       long high = load(old);
-      long low = load(old + LOW);
-      write(slotOf(shard, high, low), high, low, load(old + VALUE));
+      int free = taken.nextClearBit(homeOf(high, capacity));
+      if (free == capacity) free = taken.nextClearBit(0);
+      taken.set(free);
+      write(start + free * SLOT_BYTES, high, load(old + LOW), load(old + VALUE));
     }
     NativeMemory.free(oldStart);
+    addresses[shard] = start;
+    size.addAndGet(count - counts[shard]);
+    sizeBytes += (capacity - capacities[shard]) * SLOT_BYTES;
+    capacities[shard] = capacity;
+    counts[shard] = count;
+  }
+
+  private int oneIfLive(long slot) {
+    return Long.signum(load(slot + VALUE)) & (isLive.test(load(slot + LOW)) ? 1 : 0);
   }
 
   /** The address of the slot that holds a digest, or of the empty one where it belongs. */
@@ -197,8 +218,11 @@ final class DigestTable implements AutoCloseable {
   }
 
   private long firstSlotOf(int shard, long high) {
-    return addresses[shard]
-        + Math.unsignedMultiplyHigh(high * scatter, capacities[shard]) * SLOT_BYTES;
+    return addresses[shard] + homeOf(high, capacities[shard]) * SLOT_BYTES;
+  }
+
+  private int homeOf(long high, int capacity) {
+    return (int) Math.unsignedMultiplyHigh(high * scatter, capacity);
   }
 
   private long endOf(int shard) {

@@ -64,7 +64,10 @@ final class IdempotencyKeys implements AutoCloseable {
 
   void rememberAll(List<Batch.Key> keys) {
     table.touch(keys, key -> key.digest().high());
-    for (var key : keys) table.raise(key.digest().high(), lowWord(key.digest()), key.seq());
+    // Taking its lock for each key would keep their cache misses from overlapping.
+    synchronized (table) {
+      for (var key : keys) table.raise(key.digest().high(), lowWord(key.digest()), key.seq());
+    }
   }
 
   void touch(List<KeyDigest> keys) {

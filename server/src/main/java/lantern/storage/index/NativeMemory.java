@@ -16,22 +16,26 @@ import java.nio.ByteBuffer;
 final class NativeMemory {
   static final long NULL = 0;
 
-  private static final MethodHandle CALLOC =
-      link("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle MALLOC =
+      link("malloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
   private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private NativeMemory() {}
 
-  /** Returns the address. */
+  /**
+   * Returns the address. It writes the zeros, which calloc would not. A new page that is first read
+   * faults twice, and the second fault interrupts every core that runs the process.
+   */
   static long zeroed(long bytes) {
     long address;
     try {
-      address = (long) CALLOC.invokeExact(1L, bytes);
+      address = (long) MALLOC.invokeExact(Math.max(1, bytes));
     } catch (Throwable e) {
-      throw new AssertionError("calloc throws nothing", e);
+      throw new AssertionError("malloc throws nothing", e);
     }
     if (address == NULL) throw new OutOfMemoryError("no native memory for the index");
+    ALL.asSlice(address, bytes).fill((byte) 0);
     return address;
   }
 

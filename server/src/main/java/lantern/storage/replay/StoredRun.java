@@ -2,6 +2,7 @@ package lantern.storage.replay;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -79,7 +80,7 @@ final class StoredRun implements Run {
     long[] words = full.words();
     long[] order = new long[full.count()];
     Arrays.setAll(order, i -> (long) rankOf(words[i * Posting.WORDS]) << Integer.SIZE | i);
-    Arrays.sort(order);
+    LongArrays.radixSort(order);
     var run =
         new StoredRun(folder, full.span().firstPosition() + SUFFIX, full.span(), order.length);
     Arrays.setAll(run.fences, block -> rankOf(order[block * BLOCK_POSTINGS]));
