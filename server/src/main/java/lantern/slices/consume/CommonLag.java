@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import lantern.base.cluster.Region;
 import lantern.slices.message.SliceReply;
 
@@ -93,6 +94,12 @@ final class CommonLag {
   /** Of any home. */
   long mostNanos() {
     return homes.stream().mapToLong(this::nanos).max().orElse(0);
+  }
+
+  /** Whether a spare has no home late just now, whatever the others have shown. */
+  boolean isOnTime(Contact spare, long nowNanos) {
+    return ownStallNanos < NOISE_NANOS
+        && IntStream.range(0, homes.size()).allMatch(i -> excessNanos(spare, i, nowNanos) == 0);
   }
 
   private long excessNanos(Contact spare, int home, long nowNanos) {

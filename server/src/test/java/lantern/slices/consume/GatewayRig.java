@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.batch.PlainReader;
@@ -53,6 +54,7 @@ public final class GatewayRig {
   final List<Topics.Change> changes = new ArrayList<>();
 
   public long nowNanos;
+  int dials;
   public Census census = Census.NONE;
 
   /** While set, the tap takes nothing. */
@@ -65,7 +67,7 @@ public final class GatewayRig {
 
   private final Topics served;
   private final Topics.Tap tap;
-  private final List<Replica> replicas;
+  final List<Replica> replicas;
   private final List<End> ends = new ArrayList<>();
 
   /** Runs until the gateway uses {@link #first}, with {@link #second} as its spare. */
@@ -74,7 +76,11 @@ public final class GatewayRig {
   }
 
   GatewayRig(long maxChores) {
-    var ids = List.of(new ReplicaId("a"), new ReplicaId("b"));
+    this(maxChores, 2);
+  }
+
+  GatewayRig(long maxChores, int size) {
+    var ids = IntStream.range(0, size).mapToObj(i -> new ReplicaId("" + (char) ('a' + i))).toList();
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     regions.put(HOME, ids);
     var topology = new Topology(regions, 1);
@@ -96,7 +102,7 @@ public final class GatewayRig {
     tap = served.tap(untaken::add);
     run(3000);
     first = used();
-    second = replicas.get(1 - replicas.indexOf(first));
+    second = replicas.get((replicas.indexOf(first) + 1) % size);
   }
 
   public Replica used() {
@@ -145,6 +151,7 @@ public final class GatewayRig {
   }
 
   private Link dial(Replica replica) {
+    dials++;
     var near = new End(replica, gateway);
     var far = new End(replica, replica.service);
     near.other = far;
@@ -189,7 +196,7 @@ public final class GatewayRig {
               this::publish,
               _ -> canPublish,
               () -> fitness,
-              () -> new Electorate(2, new Voters(2, 0), Epoch.NONE),
+              () -> new Electorate(replicas.size(), new Voters(replicas.size(), 0), Epoch.NONE),
               _ -> keepsItsLane && fitness != Fitness.NOT_READY,
               List::of,
               _ -> {},
