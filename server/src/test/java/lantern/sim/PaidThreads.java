@@ -25,7 +25,7 @@ final class PaidThreads {
     this.process = process;
     this.processor = process.machine.processor;
     core = loop("core", Price.CORE_TURN, process::paidTurn);
-    upstream = linkLoop("upstream", nowNanos -> process.upstream().turn(nowNanos));
+    upstream = linkLoop("upstream", this::turnUpstream);
     slices = linkLoop("slices", nowNanos -> process.endpoint(Service.GATEWAY).turn(nowNanos));
     processor.setStopped(false); // The last process may have died in a pause.
   }
@@ -42,8 +42,9 @@ final class PaidThreads {
               frames.size(), frames.stream().mapToLong(frame -> frame.length).sum());
           read.run();
         };
-    if (service == Service.GATEWAY) input(hasDialled ? upstream : slices, paidRead);
-    else process.read(paidRead);
+    if (service != Service.GATEWAY) process.sockets.arrive(paidRead);
+    else if (hasDialled) process.fromSources.arrive(paidRead);
+    else input(slices, paidRead);
   }
 
   /** Only the core counts the events that were applied, so each round pays for the last. */
@@ -65,6 +66,12 @@ final class PaidThreads {
     if (lane.index().preparing().isPresent()
         && eventsInLastRound.remove(lane) instanceof Long events)
       processor.charge(Price.NUMBER_EVENT, events.doubleValue());
+  }
+
+  private long turnUpstream(long nowNanos) {
+    long nextNanos = process.upstream().turn(nowNanos);
+    process.fromSources.readIfRested();
+    return nextNanos;
   }
 
   private PaidLoop linkLoop(String name, LongUnaryOperator turn) {

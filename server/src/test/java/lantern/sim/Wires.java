@@ -245,8 +245,9 @@ public final class Wires {
     private void take(List<byte[]> frames) {
       Runnable read = () -> frames.forEach(this::read);
       if (process.paid != null) process.paid.receive(service, hasDialled, frames, read);
-      else if (service == Service.GATEWAY) process.input(read);
-      else process.read(read);
+      else if (service != Service.GATEWAY) process.sockets.arrive(read);
+      else if (hasDialled) process.fromSources.arrive(read);
+      else process.input(read);
     }
 
     private void refused() {

@@ -51,6 +51,17 @@ final class ApplyRounds {
     return apply(nowNanos) ? nowNanos : Long.MAX_VALUE;
   }
 
+  boolean isAnyLed() {
+    for (var lane : homeLanes) if (isLed.test(lane.id())) return true;
+    return false;
+  }
+
+  /** For a core that is not woken when a round is over. */
+  long lookAgainAtNanos(long nowNanos) {
+    for (var lane : lanes) if (lane.index().isApplying()) return beat.after(nowNanos);
+    return Long.MAX_VALUE;
+  }
+
   private boolean isAnyWaiting() {
     for (int i = 0; i < lanes.size() && !isOwed; i++) {
       var lane = lanes.get(i);

@@ -122,6 +122,7 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
   private long turn(long nowNanos) {
     long nextNanos = core.turn(nowNanos);
     network.flush();
+    if (core instanceof Upstream upstream) thread.loop().restUntil(upstream.readAtNanos());
     return nextNanos;
   }
 }

@@ -104,6 +104,8 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   /** The replica that takes a gateway's publishes, which is one of those in use. */
   private @Nullable Contact publisher;
 
+  private final Metronome beat;
+  private boolean hasReceived;
   private long tickAtNanos;
   private long sweepAtNanos;
   private boolean hasMetFenced;
@@ -116,7 +118,9 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
       Supplier<List<Share>> listedShares,
       Supplier<List<ReplicaId>> replicas,
       Supplier<Census> census,
+      Metronome beat,
       long nowNanos) {
+    this.beat = beat;
     this.topology = parts.topology;
     this.consumer = consumer;
     this.inbox = new TaskQueue(parts.wake, BATCH_NANOS);
@@ -176,6 +180,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
         () -> Share.all(consumer, topology, region, topology.lanesKeptIn(region)),
         () -> topology.replicas(region),
         census,
+        Metronome.of(topology, region),
         nowNanos);
   }
 
@@ -197,6 +202,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
                 topology.lanesKeptIn(region).stream().filter(isTaken).toList()),
         () -> topology.neighbours(self),
         () -> Census.NONE,
+        Metronome.of(topology, region),
         nowNanos);
   }
 
@@ -320,6 +326,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
 
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
+    hasReceived = true;
     for (var source : sources) {
       if (!(source.failover.on(link) instanceof Contact from)) continue;
       in.forEachMessage(message -> take(source, from, SliceReply.readFrom(message, from.parts)));
@@ -339,11 +346,26 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
     for (var source : sources) source.ask(nowNanos);
     if (publisher != null && publisher.link.isUp()) forwarder.send(publisher, nowNanos);
     if (!isReady()) forwarder.refuseHeld();
+    if (hasReceived) beat.spend(nowNanos);
+    hasReceived = false;
+    // What the port asks for meanwhile can share the turn in which the sockets are read.
+    if (waitNanos == BATCH_NANOS && readAtNanos() > nowNanos) waitNanos = readAtNanos() - nowNanos;
     for (var source : sources) {
       source.flush(nowNanos);
       if (source.hasBacklog()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
     }
     return nowNanos + Math.min(waitNanos, tickAtNanos - nowNanos);
+  }
+
+  /**
+   * Until then, what the sources send should wait in the sockets. Each has a beat of its own, and
+   * would otherwise wake this thread and the client port by itself. Ask after each turn.
+   */
+  public long readAtNanos() {
+    // A gateway's publishes are answered on these links, and a replay asks for one page at a time.
+    if (!consumer.isReplica()) return Long.MIN_VALUE;
+    for (var source : sources) if (source.readsWaiting() > 0) return Long.MIN_VALUE;
+    return beat.dueAtNanos();
   }
 
   public UpstreamReport report(long nowNanos) {

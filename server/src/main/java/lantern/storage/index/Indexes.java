@@ -212,12 +212,21 @@ public final class Indexes implements AutoCloseable {
     return packedReader(() -> budgetBytes);
   }
 
-  /** Starts the work that was asked for in this turn. The core calls it at the end of each. */
-  public void flush() {
+  /**
+   * Starts the work that was asked for in this turn. The core calls it at the end of each.
+   *
+   * @param awaitsApplying if not, the core is left to find out by itself what has been applied
+   */
+  public void flush(boolean awaitsApplying) {
     for (var pair : threads) {
-      pair.append().flush();
-      pair.apply().flush();
+      pair.append().flush(true);
+      pair.apply().flush(awaitsApplying);
     }
+  }
+
+  /** The same, for a core that takes no turn unless it is woken. */
+  public void flush() {
+    flush(true);
   }
 
   /** Includes those that have lapsed and are not yet swept out. Safe on any thread. */

@@ -34,7 +34,7 @@ final class LaneThread implements AutoCloseable {
   }
 
   /** On the core thread, at the end of its turn. */
-  void flush() {
+  void flush(boolean wakesCore) {
     if (gathered.isEmpty()) return;
     var round = gathered;
     gathered = new ArrayList<>();
@@ -43,7 +43,7 @@ final class LaneThread implements AutoCloseable {
           round.forEach(Job::run);
           beforeFinishing.run();
           round.forEach(Job::finish);
-          wakeCore.run();
+          if (wakesCore) wakeCore.run();
         });
   }
 

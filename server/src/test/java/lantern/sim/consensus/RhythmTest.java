@@ -48,6 +48,22 @@ class RhythmTest {
     assertTrue(reads > 400 && reads <= 1000, reads + " reads");
   }
 
+  @Test
+  void slicesWaitInTheSocketsUntilTheBeatAndNoLonger() {
+    var taker = follower();
+    world.view(world.topics, List.of(taker));
+    world.author.start(ofMillis(1).toNanos());
+    world.runFor(ofSeconds(2));
+    long longestNanos = 0;
+    for (int i = 0; i < 200; i++) {
+      long atNanos = Math.max(taker.process.upstream().readAtNanos(), taker.nowNanos());
+      longestNanos = Math.max(longestNanos, atNanos - taker.nowNanos());
+      world.runFor(ofMillis(1));
+    }
+    assertTrue(longestNanos > ofMillis(8).toNanos(), longestNanos + " ns");
+    assertTrue(longestNanos <= ofMillis(10).toNanos(), longestNanos + " ns");
+  }
+
   /** A wake-up that was missed would leave a step to the next tick, up to 20 ms later. */
   @Test
   void aPublishWaitsForOneBeatToCommitAndOneForItsAnswer() {
