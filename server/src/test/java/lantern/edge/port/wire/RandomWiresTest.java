@@ -17,8 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /**
  * The wires of one thread send frames of any size, in runs of turns, to sockets that take any
@@ -45,9 +44,17 @@ class RandomWiresTest {
             .build();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void everyReaderGetsItsOwnBytesOnceAndInOrder(boolean inBursts) throws Exception {
+  @Test
+  void everyReaderGetsItsOwnBytesOnceAndInOrder() throws Exception {
+    playEverySeed(false);
+  }
+
+  @Test
+  void soItDoesWhenSmallWritesLeaveInBursts() throws Exception {
+    playEverySeed(true);
+  }
+
+  private void playEverySeed(boolean inBursts) throws Exception {
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
         new Play(seed, inBursts, folder.resolve("spill")).run();
