@@ -103,6 +103,23 @@ paths:
         "429": { $ref: "#/components/responses/TryAgain" }
         4XX: { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/TryAgain" }
+  /v1/feeds:
+    post:
+      operationId: switchFeed
+      summary: Turn a feed on or off. It needs `publish` and `reset` over the feed, and is safe to repeat.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: schemas.yaml#/$defs/FeedSwitch } } }
+      responses:
+        "200":
+          description: All eight parts are as asked.
+          content: { application/json: { schema: { $ref: schemas.yaml#/$defs/FeedSwitched } } }
+        "424":
+          description: Some parts may not have been switched. Repeat the call.
+          content: { application/json: { schema: { $ref: schemas.yaml#/$defs/Error } } }
+        "429": { $ref: "#/components/responses/TryAgain" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/TryAgain" }
   /v1/revoke:
     post:
       operationId: revoke
@@ -137,7 +154,7 @@ paths:
       summary: Subscribe to and watch up to 32 topics, as server-sent events.
       security: [{ token: [] }, { tokenInUrl: [] }, {}]
       parameters:
-        - { name: topic, in: query, schema: { type: array, items: { $ref: schemas.yaml#/$defs/Topic } } }
+        - { name: topic, in: query, description: A feed stands for its eight parts., schema: { type: array, items: { $ref: schemas.yaml#/$defs/Topic } } }
         - { name: watch, in: query, schema: { type: array, items: { $ref: schemas.yaml#/$defs/Topic } } }
         - name: cursor
           in: query

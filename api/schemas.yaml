@@ -2,7 +2,7 @@
 # types and error codes, so a client must accept those that it does not know.
 $defs:
   Topic:
-    description: "`<home>/<path>`, in up to 255 bytes of UTF-8, with no control character, `*` or empty segment."
+    description: "`<home>/<path>`, in up to 255 bytes of UTF-8, with no control character, `*` or empty segment. A reader may also name a part of a feed, from `FEED/0` to `FEED/7`."
     type: string
     examples: [lisbon/acme/roadmap]
   Cursor:
@@ -12,7 +12,18 @@ $defs:
   Epoch: { description: Names one history of a topic., type: string, pattern: "^[A-Za-z0-9]+$" }
   Seq: { description: An event's number in its topic., type: integer, format: int64, minimum: 0 }
   Data:
-    description: Any JSON value, of up to 256 KiB and 500 levels. Only whitespace between tokens is lost.
+    description: Any JSON value, of up to 256 KiB and 500 levels. Only whitespace between tokens is lost. In a part of a feed, it is a `FeedData`.
+  Feed: { description: "`<home>/*` or `<home>/<project>/*`, in up to 253 bytes.", type: string, examples: [lisbon/acme/*] }
+  FeedData:
+    description: An event as a feed shows it. It has `reset`, or else `data`, which is always the last member.
+    type: object
+    required: [topic, seq, time]
+    properties:
+      topic: { $ref: "#/$defs/Topic" }
+      seq: { $ref: "#/$defs/Seq" }
+      time: { description: When its home stored it., type: string, format: date-time }
+      reset: { description: The topic was reset., const: true }
+      data: { $ref: "#/$defs/Data" }
   Lag: { description: An upper bound in milliseconds. Null if unknown., type: [integer, "null"] }
   Regions: { type: array, items: { type: string } }
 
@@ -56,6 +67,7 @@ $defs:
           home_unreachable, not_ready, outcome_unknown]
       message: { description: For people., type: string }
       topic: { description: The topic whose request was refused., type: string }
+      feed: { description: "With the status 424: the feed that was not wholly switched.", $ref: "#/$defs/Feed" }
       request: { description: The refused request was a join., const: join }
       head: { description: "With `wrong_seq` or an owner's `forbidden`: the last number.", type: integer, format: int64 }
       regions: { description: "With `wrong_region`: those that serve the home.", $ref: "#/$defs/Regions" }
@@ -89,6 +101,19 @@ $defs:
         description: For each home that only some regions serve, those regions.
         type: object
         additionalProperties: { $ref: "#/$defs/Regions" }
+  FeedSwitch:
+    type: object
+    required: [feed, "on"]
+    additionalProperties: false
+    properties:
+      feed: { $ref: "#/$defs/Feed" }
+      "on": { type: boolean }
+  FeedSwitched:
+    type: object
+    required: [feed]
+    properties:
+      feed: { $ref: "#/$defs/Feed" }
+      cursor: { description: "If it is on: its eight parts' cursors, joined by commas. Every later event follows it.", type: string }
   Revocation:
     description: It has `sub` or `jti`.
     type: object

@@ -19,6 +19,8 @@ export interface Settings {
 export interface Report {
   id: number;
   type: string;
+  topic?: string;
+  time?: string;
   seq?: number;
   cursor?: string;
   json?: string;
@@ -67,6 +69,10 @@ export class Client {
 
   subscribe(topic: string, options: object = {}): Reports {
     return this.#send('subscribe', { topic, ...options });
+  }
+
+  feed(topic: string, options: object = {}): Reports {
+    return this.#send('feed', { topic, ...options });
   }
 
   watch(topic: string, options: object = {}): Reports {

@@ -69,6 +69,9 @@ export class ApiCheck {
       typesOf(operation).includes(frame.type) && ASYNCAPI.components.messages[frame.type];
     this.unseen.delete(`${operation} ${frame.type}`);
     this.#check(operation, message.payload, frame);
+    if (frame.type === 'event' && frame.topic.includes('*')) {
+      this.#check(operation, { $ref: 'schemas.yaml#/$defs/FeedData' }, frame.data);
+    }
   }
 
   #check(what: string, schema: object | undefined, value: unknown, ajv = JSON_AJV): void {

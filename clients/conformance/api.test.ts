@@ -120,6 +120,10 @@ test('a tour of the API', async (t) => {
   await call(401, 'homes', undefined, { authorization: 'Bearer a.b.c' });
   await call(200, 'revoke', { sub: 'gone', before: Math.floor(Date.now() / 1000) });
   await call(200, 'revoke', { jti: 9 });
+  await call(404, 'history?topic=lisbon/acme/*/0');
+  await call(200, 'feeds', { feed: 'lisbon/acme/*', on: true });
+  await call(200, 'history?topic=lisbon/acme/*/0&since=0');
+  await call(200, 'feeds', { feed: 'lisbon/other/*', on: false });
   await call(405, 'publish');
   await call(410, `history?topic=${topic}/reset&cursor=0`);
   await call(200, `history?topic=${topic}/reset&since=0`);

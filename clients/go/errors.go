@@ -17,6 +17,7 @@ const (
 	ErrClosed          Code = "closed"           // The client has been closed.
 	ErrForbidden       Code = "forbidden"        // The token lacks a grant, or the topic has another owner.
 	ErrHomeUnreachable Code = "home_unreachable" // The replica cannot reach the topic's home.
+	ErrNoFeed          Code = "no_feed"          // The feed is off.
 	ErrNoToken         Code = "no_token"         // Config.TokenFunc failed.
 	ErrNotReady        Code = "not_ready"        // The replica cannot answer yet.
 	ErrOutcomeUnknown  Code = "outcome_unknown"  // The event may or may not be stored.

@@ -6,6 +6,7 @@ const streamBufferBytes = 512 << 10
 // A stream has one topic's frames, checked and queued for the application. It outlives sockets.
 type stream struct {
 	yieldsResets bool
+	yieldsStarts bool // Only for the parts of a feed.
 	onStart      func(cursor string)
 	changed      signal
 

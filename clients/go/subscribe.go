@@ -29,7 +29,7 @@ const (
 	// KindNoValue says that a watch has no current value, so stop using the last one.
 	KindNoValue Kind = "no_value"
 
-	kindStart Kind = "start" // It is for OnStart, and never yielded.
+	kindStart Kind = "start" // It is for OnStart and feeds, and no application gets it.
 )
 
 // A Frame is what a subscription or a watch yields. The application may keep it.
@@ -41,6 +41,8 @@ type Frame struct {
 	Cursor string
 	// Data is the event's JSON, exactly as it was published.
 	Data json.RawMessage
+	// Time is when the event was stored. Only a feed's frames have it.
+	Time time.Time
 	// Reason is "expired" or "requested", or a reset's "unknown_cursor", or a watch's "unused".
 	Reason string
 	// Wait is how long to wait before reloading, if a reset topic has many viewers.
@@ -122,18 +124,22 @@ func (c *Client) yieldFrames(ctx context.Context, s *stream, yield func(Frame, e
 				return Frame{}, err
 			}
 			if frame.Kind == KindReset && !s.yieldsResets {
-				return frame, errorf(ErrReset, "%s: events were missed (%s); reload your state and subscribe"+
-					" from %s, or pass WithResets", frame.Topic, frame.Reason, frame.Cursor)
+				return frame, resetError(frame)
 			}
 			if start := s.onStart; start != nil {
 				s.onStart = nil
 				start(frame.Cursor)
 			}
-			if frame.Kind != kindStart && !yield(frame, nil) {
+			if (frame.Kind != kindStart || s.yieldsStarts) && !yield(frame, nil) {
 				return Frame{}, nil
 			}
 		}
 	}
+}
+
+func resetError(reset Frame) error {
+	return errorf(ErrReset, "%s: events were missed (%s); reload your state and subscribe"+
+		" from %s, or pass WithResets", reset.Topic, reset.Reason, reset.Cursor)
 }
 
 var cursorPattern = regexp.MustCompile(`^(|0|\w{1,64}-(0|[1-9]\d{0,18}))$`)

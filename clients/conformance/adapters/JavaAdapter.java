@@ -1,5 +1,7 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import lantern.client.FeedEvent;
+import lantern.client.FeedListener;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,7 +19,7 @@ import java.util.logging.LogManager;
 import lantern.client.*;
 
 /** Drives the Java library by the protocol in ../README.md. An instance is one command. */
-public record JavaAdapter(JsonNode command) implements TopicListener, ValueListener {
+public record JavaAdapter(JsonNode command) implements TopicListener, ValueListener, FeedListener {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Map<Integer, Publisher> publishers = new HashMap<>();
   private static final Map<Integer, AutoCloseable> opened = new HashMap<>();
@@ -51,6 +53,7 @@ public record JavaAdapter(JsonNode command) implements TopicListener, ValueListe
                 ? subscriber.subscribeToLast(topic, number("last"), listener)
                 : subscriber.subscribe(topic, text("cursor"), listener));
       }
+      case "feed" -> keep(subscriber.feed(topic, text("cursor"), this));
       case "watch" -> keep(subscriber.watch(topic, Duration.ofMillis(number("every_ms")), this));
       case "revoke" -> revoke(publishers.get(number("client")));
       case "sign" -> {
@@ -145,7 +148,19 @@ public record JavaAdapter(JsonNode command) implements TopicListener, ValueListe
 
   @Override
   public void onReset(TopicReset it) {
-    report("reset", Map.of("seq", it.seq(), "cursor", it.cursor(), "reason", it.reason()));
+    report("reset", Map.of("topic", it.topic(), "seq", it.seq(), "cursor", it.cursor(), "reason", it.reason()));
+  }
+
+  @Override
+  public void onStart(String cursor) {
+    report("start", Map.of("cursor", cursor));
+  }
+
+  @Override
+  public void onEvent(FeedEvent it) {
+    var members = new HashMap<String, Object>(Map.of("topic", it.topic(), "seq", it.seq()));
+    members.putAll(Map.of("cursor", it.cursor(), "json", it.json(), "time", it.time().toString()));
+    report("event", members);
   }
 
   @Override

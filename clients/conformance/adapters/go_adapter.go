@@ -63,6 +63,13 @@ func (c command) obey(client *lantern.Client) {
 			options = append(options, lantern.WithResets())
 		}
 		c.loop(client.Subscribe(ctx, c.Topic, c.Cursor, options...), cancel)
+	case "feed":
+		started := lantern.OnStart(func(cursor string) {
+			if c.Cursor == "" {
+				c.report("start", fields{"cursor": cursor})
+			}
+		})
+		c.loop(client.Feed(ctx, c.Topic, c.Cursor, lantern.WithResets(), started), cancel)
 	case "watch":
 		c.loop(client.Watch(ctx, c.Topic, c.EveryMs*time.Millisecond), cancel)
 	case "revoke":
@@ -141,6 +148,9 @@ func (c command) reportFrame(frame lantern.Frame, err error) bool {
 		kind = "value"
 	}
 	all := fields{"topic": frame.Topic, "seq": frame.Seq, "cursor": frame.Cursor, "reason": frame.Reason}
+	if !frame.Time.IsZero() {
+		all["time"] = frame.Time
+	}
 	if !c.OmitJSON {
 		all["json"] = string(frame.Data)
 	}

@@ -15,7 +15,10 @@ subscriptions = {}
 
 
 def report(command, kind, **members):
-    print(json.dumps({**members, "id": command["id"], "type": kind}), flush=True)
+    print(
+        json.dumps({**members, "id": command["id"], "type": kind}, default=datetime.isoformat),
+        flush=True,
+    )
 
 
 def report_item(command, kind, item):
@@ -54,6 +57,17 @@ async def do_subscribe(command):
         if frame.seq == 1 and "stall_ms" in command:
             await asyncio.sleep(command["stall_ms"] / 1000)
         report_item(command, "event" if isinstance(frame, lc.Event) else "reset", frame)
+
+
+async def do_feed(command):
+    lantern, _ = clients[command["client"]]
+    frames = lantern.feed(command["topic"], **pick(command, "cursor"), resets=True)
+    subscriptions[command["id"]] = frames
+    async with frames:
+        if "cursor" not in command:
+            report(command, "start", cursor=frames.cursor)
+        async for frame in frames:
+            report_item(command, "event" if isinstance(frame, lc.Event) else "reset", frame)
 
 
 async def do_watch(command):

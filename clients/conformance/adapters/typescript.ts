@@ -43,6 +43,10 @@ createInterface(process.stdin).on('line', async (line) => {
     } else if (command.do === 'subscribe' && lantern) {
       const onReset = command.ignore_resets ? undefined : report('reset');
       closable.set(id, lantern.subscribe(topic, { ...command, onEvent, onReset, onError }));
+    } else if (command.do === 'feed' && lantern) {
+      const onStart = (cursor: string) => report('start')({ cursor });
+      const callbacks = { onEvent, onStart, onReset: report('reset'), onError };
+      closable.set(id, lantern.feed(topic, { cursor: command.cursor, ...callbacks }));
     } else if (command.do === 'watch' && lantern) {
       const callbacks = { onValue: report('value'), onNoValue: report('no_value'), onError };
       closable.set(id, lantern.watch(topic, { everyMs: command.every_ms, ...callbacks }));

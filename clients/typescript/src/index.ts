@@ -1,5 +1,6 @@
 export type { ConnectionState } from './connection.ts';
 export { LanternError } from './error.ts';
+export type { FeedEvent, FeedOptions } from './feed.ts';
 export type { FollowOptions } from './follow.ts';
 export { Lantern, type LanternOptions, type Status } from './lantern.ts';
 export type { JoinOptions, Member, Membership, Roster } from './presence.ts';

@@ -3,6 +3,7 @@ import { bind } from './bind.ts';
 import { Channel, type Host } from './channel.ts';
 import { Connection, type ConnectionOptions, type ConnectionState } from './connection.ts';
 import { LanternError, notify, refusalOf } from './error.ts';
+import { type FeedOptions, FeedReader } from './feed.ts';
 import { Follower, type FollowerHost, type FollowOptions } from './follow.ts';
 import type { Frame, HomeState } from './frames.ts';
 import { type JoinOptions, type Membership, Rooms } from './presence.ts';
@@ -101,7 +102,7 @@ export class Lantern {
       forget: (follower) => this.#followers.delete(follower),
       report: this.#report,
     };
-    bind(this, 'subscribe', 'watch', 'follow', 'join', 'renewToken', 'close');
+    bind(this, 'subscribe', 'watch', 'feed', 'follow', 'join', 'renewToken', 'close');
   }
 
   /** Delivers a topic's events in order, with no gap and no repeat, or says that it cannot. */
@@ -137,6 +138,16 @@ export class Lantern {
     client.#watches.set(topic, watch);
     watch.add(watcher);
     return handle(topic, watcher, () => watch.remove(watcher));
+  }
+
+  /** Delivers every event of a project or a home, such as `lisbon/acme/*`, under one cursor. */
+  feed<T = unknown>(feed: string, options: FeedOptions<T>): Subscription {
+    this.#check(feed);
+    if (!options.onEvent || !options.onReset) {
+      throw new TypeError('feed needs onEvent, and onReset to hear of missed events');
+    }
+    const reader = new FeedReader(feed, options, this.subscribe, this.#report);
+    return handle(feed, reader, () => reader.close());
   }
 
   /** Loads a snapshot, delivers the events after it, and does both again when in doubt. */

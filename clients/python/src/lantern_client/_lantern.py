@@ -7,15 +7,18 @@ from typing import Literal, Self, TypeVar, overload
 from ._addresses import Directory, home_of
 from ._connection import Connection
 from ._errors import LanternError, logger
+from ._feed import PARTS, FeedSubscription
 from ._session import Shared
 from ._stream import Stream, WatchStream
 from ._subscription import Subscription
 from ._tokens import Token, Tokens
-from ._values import Event, NoValue, Reset, Status
+from ._values import Event, FeedEvent, NoValue, Reset, Status
 
 T = TypeVar("T")
 
-_CURSOR = r"(?a)0|\w{1,64}-(0|[1-9]\d{0,18})"
+_PLACE = r"\w{1,64}-(0|[1-9]\d{0,18})"
+_CURSOR = rf"(?a)0|{_PLACE}"
+_FEED = r"[^/*]+(/[^/*]+)?/\*"
 _MAX_LAST = 1_000
 _MAX_TOPIC_BYTES = 255
 _TOPICS_PER_CONNECTION = 1_000
@@ -76,6 +79,34 @@ class Lantern:
         _check(topic, cursor)
         stream = Stream(topic, cursor, {"type": "subscribe"} | ({"last": last} if last else {}))
         return Subscription(stream, self._attach, resets=resets)
+
+    @overload
+    def feed(
+        self, feed: str, *, cursor: str | None = ..., resets: Literal[False] = ...
+    ) -> FeedSubscription[FeedEvent]: ...
+
+    @overload
+    def feed(
+        self, feed: str, *, cursor: str | None = ..., resets: bool
+    ) -> FeedSubscription[FeedEvent | Reset]: ...
+
+    def feed(
+        self, feed: str, *, cursor: str | None = None, resets: bool = False
+    ) -> FeedSubscription[FeedEvent | Reset]:
+        """Delivers every event of a project or a home, once and in its topic's order.
+
+        Args:
+            feed: Such as `"lisbon/acme/*"` or `"lisbon/*"`.
+            cursor: Start after this cursor of the feed. By default, start with the next event.
+            resets: Deliver each `Reset`, and do not raise `ResetError`. Its `topic` says what to
+                reload: one topic, or the feed itself if its events were missed.
+        """
+        _check(feed, None)
+        if not re.fullmatch(_FEED, feed):
+            raise LanternError("bad_topic", "a feed is HOME/* or HOME/PROJECT/*")
+        if cursor is not None and not re.fullmatch(",".join([_PLACE] * PARTS), cursor, re.ASCII):
+            raise LanternError("bad_cursor", "a feed's cursor is eight, with commas between")
+        return FeedSubscription(feed, cursor, self._attach, resets=resets)
 
     def watch(
         self, topic: str, *, cursor: str | None = None, every_ms: Literal[0, 250, 1000, 5000] = 0

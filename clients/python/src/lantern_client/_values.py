@@ -1,6 +1,7 @@
 """What the library hands to applications."""
 
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any, Literal
 
 
@@ -31,6 +32,14 @@ class Event:
     data: Any
     json: str
     """The data exactly as it was published, for numbers that a float would round."""
+
+
+@dataclass(slots=True)
+class FeedEvent(Event):
+    """`topic` and `seq` are the event's own, and `cursor` is the feed's."""
+
+    time: datetime
+    """When it was stored."""
 
 
 @dataclass(slots=True)

@@ -11,9 +11,7 @@ public interface TopicListener {
 
   /** Events were missed for good. By default, the subscription ends with the code {@code reset}. */
   default void onReset(TopicReset reset) throws Exception {
-    var advice = "); reload your state in onReset, or subscribe from " + reset.cursor();
-    throw new SubscribeException(
-        "reset", reset.topic() + ": events were missed (" + reset.reason() + advice);
+    throw reset.unhandled();
   }
 
   /** All that the replica had at the time has been delivered: after each connection and reset. */

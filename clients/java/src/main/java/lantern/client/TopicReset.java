@@ -9,4 +9,9 @@ import java.time.Duration;
  * @param reloadAfter if the topic has many viewers, how long to wait, to spare your database
  */
 public record TopicReset(
-    String topic, long seq, String cursor, String reason, Duration reloadAfter) {}
+    String topic, long seq, String cursor, String reason, Duration reloadAfter) {
+  SubscribeException unhandled() {
+    var advice = "); reload your state in onReset, or subscribe from " + cursor;
+    return new SubscribeException("reset", topic + ": events were missed (" + reason + advice);
+  }
+}

@@ -90,6 +90,16 @@ public final class TopicSubscriber implements AutoCloseable {
     return add(new EventReader(topic, null, count, listener));
   }
 
+  /**
+   * Delivers every event of a project or a home, once and in its topic's order, under one cursor.
+   *
+   * @param feed such as {@code lisbon/acme/*}
+   * @param cursor start after this cursor of the feed, or with the next event if it is null
+   */
+  public TopicSubscription feed(String feed, @Nullable String cursor, FeedListener listener) {
+    return FeedReader.start(this, feed, cursor, listener);
+  }
+
   /** Delivers a topic's newest event, and then newer ones. It may skip those that are outdated. */
   public TopicSubscription watch(String topic, ValueListener listener) {
     return watch(topic, Duration.ZERO, listener);

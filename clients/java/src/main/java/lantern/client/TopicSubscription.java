@@ -3,8 +3,8 @@ package lantern.client;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A subscription or a watch. */
-public sealed interface TopicSubscription extends AutoCloseable permits TopicReader {
+/** A subscription, a watch or a feed. */
+public sealed interface TopicSubscription extends AutoCloseable permits TopicReader, FeedReader {
   String topic();
 
   /** Covers all that the listener has taken. Null until the first answer, unless one was given. */

@@ -3,22 +3,27 @@ package lantern.node.cli;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import lantern.base.access.Authority;
 import lantern.base.config.Config.KeyFile;
 import lantern.base.config.ConfigException;
 import lantern.client.Publisher;
+import lantern.node.admin.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How commands reach the client port. */
 public final class ClientOptions {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(10);
 
   @Option(
       names = "--url",
@@ -55,6 +60,17 @@ public final class ClientOptions {
         .connectTimeout(CONNECT_TIMEOUT)
         .sslContext(tls())
         .build();
+  }
+
+  /** With the token from the environment. */
+  static HttpResponse<String> post(HttpClient http, String url, Map<String, Object> body)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(URI.create(url))
+            .timeout(ANSWER_WITHIN)
+            .POST(HttpRequest.BodyPublishers.ofString(Json.write(body)));
+    Credentials.given().ifPresent(token -> request.header("Authorization", "Bearer " + token));
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
   SSLContext tls() throws GeneralSecurityException, IOException {

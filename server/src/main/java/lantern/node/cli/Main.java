@@ -41,6 +41,7 @@ public final class Main {
           TailCommand.class,
           HistoryCommand.class,
           TokenCommand.class,
+          FeedCommand.class,
           RevokeCommand.class,
           StatusCommand.class,
           WhoCommand.class,

@@ -1,14 +1,11 @@
 package lantern.node.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static lantern.node.cli.Terminal.complain;
 
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -28,8 +25,6 @@ import picocli.CommandLine.Option;
     },
     footer = {"%nFor example:", "  lantern revoke --sub u42"})
 final class RevokeCommand implements Callable<Integer> {
-  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(10);
-
   private record Answer(
       @Nullable Map<String, String> homes, @Nullable Long before, @Nullable String message) {}
 
@@ -72,12 +67,7 @@ final class RevokeCommand implements Callable<Integer> {
   /** A failed call leaves its {@code before} in the body, so that the next spares newer tokens. */
   private static boolean revoke(HttpClient http, String url, Map<String, Object> body)
       throws IOException, InterruptedException {
-    var request =
-        HttpRequest.newBuilder(URI.create(url + "/v1/revoke"))
-            .timeout(ANSWER_WITHIN)
-            .POST(HttpRequest.BodyPublishers.ofString(Json.write(body)));
-    Credentials.given().ifPresent(token -> request.header("Authorization", "Bearer " + token));
-    var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    var response = ClientOptions.post(http, url + "/v1/revoke", body);
     Answer answer = Json.read(response.body().getBytes(UTF_8), Answer.class);
     if (answer.homes == null) {
       complain(url + " answered " + response.statusCode() + ": " + answer.message);
@@ -99,9 +89,5 @@ final class RevokeCommand implements Callable<Integer> {
     }
     complain(advice);
     return false;
-  }
-
-  private static void complain(String message) {
-    System.err.println(Terminal.oneLine("lantern: " + message));
   }
 }

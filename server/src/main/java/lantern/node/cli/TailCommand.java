@@ -19,6 +19,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import lantern.base.config.ConfigException;
+import lantern.base.topic.Feed;
 import lantern.node.admin.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,7 +49,11 @@ final class TailCommand implements Callable<Integer> {
 
   private record Frame(String type, @Nullable String error, @Nullable String message) {}
 
-  @Parameters(paramLabel = "TOPIC", arity = "1..32", description = "Such as lisbon/acme/roadmap.")
+  @Parameters(
+      paramLabel = "TOPIC",
+      arity = "1..32",
+      description =
+          "Such as lisbon/acme/roadmap, or the feed 'lisbon/acme/*', which counts as eight.")
   private List<String> topics = new ArrayList<>();
 
   @Option(
@@ -68,7 +74,11 @@ final class TailCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws GeneralSecurityException, IOException, InterruptedException {
-    if (cursors.equals("0")) cursors = String.join(",", Collections.nCopies(topics.size(), "0"));
+    if (cursors.equals("0")) {
+      if (topics.stream().anyMatch(name -> Feed.parse(name).isPresent()))
+        throw new ConfigException("a feed has no first event; give its cursor, or none");
+      cursors = String.join(",", Collections.nCopies(topics.size(), "0"));
+    }
     List<String> urls = client.urls();
     SSLContext tls = client.tls();
     for (int attempt = 0; ; attempt++) {

@@ -39,4 +39,8 @@ final class Terminal {
         .map(row -> format.formatted(row.toArray()).stripTrailing())
         .collect(joining("\n"));
   }
+
+  static void complain(String message) {
+    System.err.println(oneLine("lantern: " + message));
+  }
 }

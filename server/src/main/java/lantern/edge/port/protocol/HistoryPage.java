@@ -32,12 +32,12 @@ public record HistoryPage(List<String> events, Map<String, String> fields) {
     return new HistoryPage(events, fields);
   }
 
-  /** Member by member, since the data alone may be nested as deeply as the reader allows. */
+  /** Member by member, since the data alone may be nested to the limit, and a feed wraps it. */
   private static String event(JsonReader json) throws Refusal {
     var members = new StringJoiner(",", "{", "}");
     enterObject(json);
     while (json.nextMember() instanceof String name) {
-      members.add("\"" + name + "\":" + new String(json.value(), UTF_8));
+      members.add("\"" + name + "\":" + new String(json.value(JsonReader.MAX_DEPTH + 1), UTF_8));
     }
     return members.toString();
   }

@@ -112,10 +112,14 @@ public final class JsonReader {
 
   /** Any value, as it was written but for the whitespace between its tokens. */
   public byte[] value() throws Refusal {
+    return value(MAX_DEPTH);
+  }
+
+  byte[] value(int levels) throws Refusal {
     peek();
     int from = at;
     whitespaceBytes = 0;
-    skipValue();
+    skipValue(levels);
     return whitespaceBytes == 0 ? Arrays.copyOfRange(text, from, at) : compact(from);
   }
 
