@@ -58,7 +58,7 @@ public final class Indexers {
     turn(feed, isOn, hosts.get(random.nextInt(hosts.size())), _ -> {});
     boolean isDone =
         feed.parts().stream().allMatch(part -> Feed.isOnAt(world.judge.head(part)) == isOn);
-    boolean next = isDone && switchesOff ? !isOn || random.nextBoolean() : isOn;
+    boolean next = (isDone && switchesOff) ? !isOn || random.nextBoolean() : isOn;
     long waitNanos = isDone && isOn ? random.nextLong(SECONDS.toNanos(15)) : RETRY_NANOS;
     world.time.after(waitNanos, () -> keep(feed, next));
   }
