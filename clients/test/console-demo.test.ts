@@ -105,6 +105,8 @@ test('a cut-off region is one problem, and the changes stay in sight', async (t)
 
   await page.locator('#problems').getByText('cut off from every other region').waitFor();
   await page.locator('#problems').getByText('1 problem').waitFor();
+  const [room, legend] = await boxes(page.locator('.yielding, .yielding .legend'));
+  ok(room && legend && legend.bottom <= room.bottom, JSON.stringify({ room, legend }));
   await page.route('**/v1/cluster', async (route) => {
     const view = await (await route.fetch()).json();
     await route.fulfill({ json: { ...view, problems: Array(9).fill(view.problems[0]) } });

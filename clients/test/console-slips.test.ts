@@ -68,6 +68,8 @@ test('the board shows who is there and the latest value, and a revoked side clea
   await sydney.locator('.eyed', { hasText: 'Sketch the logo' }).waitFor();
   await card(page, 'lisbon', 'To do').click();
   await sydney.getByText('latest value #1').waitFor();
+  await page.mouse.move(0, 0);
+  await sydney.locator('.eyed').waitFor({ state: 'detached' });
 
   await sydney.getByRole('button', { name: 'revoke this user' }).click();
 

@@ -34,6 +34,29 @@ test('a card that was clicked loses its outline once the pointer is elsewhere', 
   await outline.waitFor({ state: 'detached', timeout: 5_000 });
 });
 
+test('a card that slides under the pointer is outlined, and a first move reports no reload', async (t) => {
+  const { browser, site } = await startExample(t, ['lisbon'], 1);
+  const [one, two] = [await browser.newPage(), await browser.newPage()];
+  for (const page of [one, two]) await page.goto(site).then(() => goesLive(page));
+  const { x = 0, y = 0 } = (await card(one, 'todo', 'Ship').boundingBox()) ?? {};
+  await one.mouse.click(x + 9, y + 9);
+  for (const page of [one, two]) await card(page, 'doing', 'Ship').waitFor();
+  await one.mouse.move(x + 12, y + 9);
+  await two.locator('[style*=orange]', { hasText: 'Build' }).waitFor();
+  equal(await two.getByText('The board was reloaded.').count(), 0);
+});
+
+test('a board that cannot be loaded says so, until it can', async (t) => {
+  const { browser, site } = await startExample(t, ['lisbon'], 1);
+  const page = await browser.newPage();
+  await page.route('**/board', (route) => route.fulfill({ status: 503 }));
+  await page.goto(site);
+  await page.getByRole('alert').getByText('cannot be loaded').waitFor();
+  await page.unroute('**/board');
+  await card(page, 'todo', 'Design').waitFor();
+  await page.getByRole('alert').waitFor({ state: 'detached' });
+});
+
 test('a restart of its server tells no guest that they were removed', async (t) => {
   const { browser, site, restartServer } = await startExample(t, ['lisbon'], 1);
   const page = await browser.newPage();

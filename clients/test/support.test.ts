@@ -258,6 +258,9 @@ test("users' names, topics and data stay text, and only an admin sees them", asy
   await page.getByRole('link', { name: 'Usage' }).click();
   await page.getByRole('cell', { name: `lisbon/${MARKUP}`, exact: true }).waitFor();
   equal(await page.locator('#planted').count(), 0);
+  await page.getByLabel('Project', { exact: true }).fill('acme');
+  await page.keyboard.press('Enter');
+  await page.getByText('starts with its home: home/acme').waitFor();
   ok((await command('who', '--sub', sub)).startsWith(`${MARKUP}\\u000a\\u001b[31m: ended`));
 
   for (const id of ['lisbon-1', 'lisbon-gateway-1']) {

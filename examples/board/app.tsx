@@ -1,9 +1,14 @@
-import type { Lantern } from 'lantern-client';
+import type { Lantern, Reset } from 'lantern-client';
 import { useBoard, useLantern, usePresence, useStatus, useValue } from 'lantern-client/react';
 import { StrictMode, useState } from 'react';
 import { createRoot } from 'react-dom/client';
 
-declare const SETTINGS: { addresses: string[]; topic: string; newestGuest: string };
+declare const SETTINGS: {
+  addresses: string[];
+  topic: string;
+  newestGuest: string;
+  hasAuth: boolean;
+};
 
 type Cards = Record<string, string>;
 type Guest = { user: string; session: string };
@@ -11,15 +16,19 @@ type Props = { lantern?: Lantern };
 
 const COLUMNS = ['todo', 'doing', 'done'];
 
-const useCards = (lantern?: Lantern) =>
+const useCards = (lantern?: Lantern, onReset?: (reset: Reset) => void) =>
   useBoard<Cards, { card: string; column: string }>(lantern, SETTINGS.topic, {
     load: async (_, signal) => (await fetch('/board', { signal })).json(),
     apply: (cards, { data }) => ({ ...cards, [data.card]: data.column }),
     checksumOf: (cards) => cards,
+    onReset,
   });
 
 function Board({ lantern }: Props) {
-  const { board = {}, lagMs, resets } = useCards(lantern);
+  const [wasReloaded, setReloaded] = useState(false);
+  // The outbox asks for a reload with a board's first move, which is no news to its users.
+  const onReset = ({ reason }: Reset) => reason !== 'requested' && setReloaded(true);
+  const { board = {}, lagMs, error } = useCards(lantern, onReset);
   const [failed, setFailed] = useState(false);
   const [pointed, point] = useState<{ card: string; column: string } | null>(null);
   // A card that moves away gets no `pointerleave`.
@@ -43,7 +52,7 @@ function Board({ lantern }: Props) {
                 type="button"
                 key={card}
                 onClick={() => post('/move', { card, column: COLUMNS[index + 1] ?? 'todo' })}
-                onPointerEnter={() => point({ card, column })}
+                onPointerOver={() => point({ card, column })}
                 onPointerLeave={() => point(null)}
                 style={{ outline: isEyed(card) ? '2px solid orange' : undefined }}
               >
@@ -54,7 +63,7 @@ function Board({ lantern }: Props) {
       ))}
       <p>{`${count} here`}</p>
       {members
-        .filter((tab) => tab.id !== id)
+        .filter((tab) => SETTINGS.hasAuth && tab.id !== id)
         .map(({ user, id }) => (
           <button
             type="button"
@@ -63,7 +72,8 @@ function Board({ lantern }: Props) {
           >{`Remove ${user}`}</button>
         ))}
       {lagMs ? <p>{`Moves are ${Math.round(lagMs / 1000)} s behind the database.`}</p> : null}
-      {resets > 0 && <p>The board was reloaded.</p>}
+      {wasReloaded && <p>The board was reloaded.</p>}
+      {error && <p role="alert">The board cannot be loaded just now.</p>}
       {failed && <p role="alert">That may not have been saved.</p>}
     </>
   );

@@ -21,9 +21,12 @@ setInterval(() => db.query('select lantern_pulse()').catch(console.warn), 3_000)
 const addresses = LANTERN_URL.split(',');
 const publisher = new Publisher({ addresses, token: process.env.LANTERN_TOKEN });
 
+const hasAuth = Boolean(process.env.LANTERN_SECRET_FILE);
 const app = buildSync({
   entryPoints: [fileURLToPath(new URL('app.tsx', import.meta.url))],
-  define: { SETTINGS: JSON.stringify({ addresses, topic: TOPIC, newestGuest: NEWEST_GUEST }) },
+  define: {
+    SETTINGS: JSON.stringify({ addresses, topic: TOPIC, newestGuest: NEWEST_GUEST, hasAuth }),
+  },
   bundle: true,
   write: false,
 }).outputFiles[0]?.text;

@@ -119,6 +119,7 @@ export function problemsPanel(problems, all, showAll) {
     return h(
       'li',
       {},
+      replicas.length > 1 && 'each of ',
       h('b', { title: replicas.join(', ') }, replicas.slice(0, NAMES_SHOWN).join(', ') + more),
       ` ${what}`,
     );

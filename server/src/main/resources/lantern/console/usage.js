@@ -24,14 +24,16 @@ export const usagePage = {
         ? ['Projects by name', { after }]
         : ['The busiest projects', { busiest: BUSIEST }];
     return adminGet('cluster/usage', query).then(
-      (view) => [usagePanel(title, view)],
+      (view) => [usagePanel(title, view, project)],
       (error) => [failure(title, error)],
     );
   },
 };
 
-/** @type {(title: string, view: UsageView) => Element} */
-function usagePanel(title, { projects, others, next, unanswered }) {
+/** @type {(title: string, view: UsageView, asked?: string) => Element} */
+function usagePanel(title, { projects, others, next, unanswered }, asked) {
+  const hint =
+    asked && !asked.includes('/') && ` A project's name starts with its home: home/${asked}.`;
   const rest = { ...others, project: 'others, too many to count one by one' };
   const all =
     others.published + others.delivered + others.socket_seconds > 0
@@ -64,7 +66,7 @@ function usagePanel(title, { projects, others, next, unanswered }) {
     ),
     unansweredNote(unanswered),
     projects.length === 0
-      ? h('p', { class: 'faint' }, 'Nothing has been counted.')
+      ? h('p', { class: 'faint' }, 'Nothing has been counted.', hint)
       : table(
           ['Project', ' ', 'Published', 'Data published', 'Delivered', 'Time connected'],
           all.map(row),

@@ -107,7 +107,10 @@ export class Viewer {
   /** Says why it failed, if it did. @param {Move} move @returns {Promise<string | undefined>} */
   async #save(move) {
     // A browser's publish that fails is in doubt for 13 s, so none is sent that is sure to fail.
-    if (this.#state === 'cut_off') return `Not saved: cut off from ${this.#topic.split('/')[0]}`;
+    if (this.#state === 'cut_off') {
+      const [home] = this.#topic.split('/');
+      return `Not saved: ${home === this.region ? 'no majority in' : 'cut off from'} ${home}`;
+    }
     try {
       await this.#publisher.publish(this.#topic, { ...move, sent_ms: Date.now() }, { keep: '1d' });
       return undefined;
@@ -198,10 +201,18 @@ export class Viewer {
     const { cursor, columns } = await demoBoard(this.#topic);
     const [epoch, seq] = cursor.split('-');
     if (!latest.cursor.startsWith(`${epoch}-`)) throw new Error('the snapshot is of another epoch');
-    this.#columnOfCard = columns;
+    this.#place(columns);
     this.#await(latest, Number(seq));
     this.#changed();
     return Number(seq);
+  }
+
+  /** A card that moves away gets no `pointerleave`. @param {number[]} columns */
+  #place(columns) {
+    const { pointed } = this.#visitor;
+    if (pointed !== null && columns[pointed] !== this.#columnOfCard[pointed])
+      this.#visitor.point(null);
+    this.#columnOfCard = columns;
   }
 
   /** @param {Position} latest @param {number} through */
@@ -227,7 +238,7 @@ export class Viewer {
     const within = (/** @type {number} */ index, /** @type {string[]} */ names) =>
       Number.isInteger(index) && index in names;
     if (within(card, CARDS) && within(column, COLUMNS)) {
-      this.#columnOfCard[card] = column;
+      this.#place(this.#columnOfCard.map((old, index) => (index === card ? column : old)));
       this.#lastMoved = card;
     }
     const timed = this.#state !== 'catching_up' && typeof sent_ms === 'number';

@@ -11,6 +11,8 @@ export class Visitor {
   #roster;
   /** @type {Membership | undefined} */
   #room;
+  /** @type {number | null} */
+  pointed = null;
   #latest = '';
   #hasOwnToken = false;
   #isSignedIn = true;
@@ -58,6 +60,7 @@ export class Visitor {
 
   /** @param {number | null} card */
   point(card) {
+    this.pointed = card;
     this.#room?.setState(card);
   }
 

@@ -67,7 +67,7 @@ record Reach(RegionView region, RegionView home) {
   }
 
   private String cutOffAdvice() {
-    if (isHomeMostlyDown()) return ", where too few replicas answer; start them";
+    if (isHomeMostlyDown()) return ", where too few replicas answer; start or resume them";
     if (hasHomeJustStarted()) return ", which has just started; look again in a few seconds";
     if (!isHeard()) return networkAdvice();
     return ", though its region reaches it; if it is catching up, wait, or else check its disk and its links to its neighbours";
