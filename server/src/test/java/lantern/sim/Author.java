@@ -28,6 +28,9 @@ public final class Author {
   /** About how many fields each event has. With many, lanes come to use dictionaries. */
   public int fields;
 
+  /** Whether its events are much alike, as a widget's values are, so that watchers get deltas. */
+  public boolean widgets;
+
   /** Whether some of its publishes are resets, and some topics have owners. */
   public boolean resets;
 
@@ -68,6 +71,7 @@ public final class Author {
     for (int left = fields == 0 ? 0 : world.random.nextInt(2 * fields); left > 0; left--) {
       data.append(",\"card\":{\"column\":\"in progress\",\"rank\":").append(world.random.nextInt());
     }
+    if (widgets) data.append(",\"queue\":{\"state\":\"open\"}".repeat(12));
     return data.toString();
   }
 
