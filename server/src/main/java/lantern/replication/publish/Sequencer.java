@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static lantern.base.cluster.Invariants.check;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -128,12 +129,14 @@ final class Sequencer {
     return preparing != null && !preparing.batch.isDone();
   }
 
-  /** Whether what waits could be prepared, and then written. */
-  boolean mayPrepare(Appender appender, long nowNanos) {
-    return hasWaiting()
-        && !isPreparing()
-        && appender.isReady(isWorthOverlapping(), nowNanos)
-        && lane.unappliedIfFew().isPresent();
+  /**
+   * If what waits could be prepared, and then written: the unapplied entries that it would follow.
+   * Other threads apply them and drop them from memory, so the answer cannot be had twice.
+   */
+  Optional<List<Entry>> chanceToPrepare(Appender appender, long nowNanos) {
+    boolean isReady =
+        hasWaiting() && !isPreparing() && appender.isReady(isWorthOverlapping(), nowNanos);
+    return isReady ? lane.unappliedIfFew() : Optional.empty();
   }
 
   private boolean isWorthOverlapping() {
@@ -172,8 +175,8 @@ final class Sequencer {
     }
   }
 
-  /** Call it when it {@link #mayPrepare}. */
-  void prepare(Appender appender, long nowNanos) {
+  /** Takes this turn's {@link #chanceToPrepare}. */
+  void prepare(List<Entry> unapplied, Appender appender, long nowNanos) {
     check(preparing == null, "a lane's worker has one batch at a time");
     var backlogged =
         waiting.size() > BACKLOG_BYTES ? waiting.partiesWithOver(BATCH_BYTES) : Set.<String>of();
@@ -195,7 +198,7 @@ final class Sequencer {
     var registrar = office.open(index, epoch, appender.lineage());
     var batch =
         index.prepare(
-            lane.unappliedIfFew().orElseThrow(),
+            unapplied,
             () -> {
               limits.keptBytes().update();
               return Numbering.batchOf(proposals, index, epoch, limits, registrar);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.function.Consumer;
+import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.replication.consensus.Leaders;
 
@@ -72,9 +73,10 @@ final class Sequencers {
       sequencer.writeIfPrepared(appender, nowNanos);
       if (sequencer.awaitsWorker()) {
         appender.expectBatch();
-      } else if (sequencer.mayPrepare(appender, nowNanos)) {
+      } else if (sequencer.chanceToPrepare(appender, nowNanos).orElse(null)
+          instanceof List<Entry> unapplied) {
         if (due || sequencer.hasFullBatch()) {
-          sequencer.prepare(appender, nowNanos);
+          sequencer.prepare(unapplied, appender, nowNanos);
           appender.expectBatch();
           cadence.noteBatch(nowNanos);
         } else {

@@ -255,10 +255,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   @Override
   public <T> Prepared<T> prepare(List<Entry> after, Supplier<T> work) {
-    long from = appliedThrough() + 1;
-    check(after.isEmpty() || after.getFirst().position() == from, "work misses no entry");
-    var preparation =
-        new Preparation<>(() -> runAfter(after, work), this::history, from + after.size() - 1);
+    // The apply thread may have finished some of them since they were listed.
+    long applied = appliedThrough();
+    check(after.isEmpty() || after.getFirst().position() <= applied + 1, "work misses no entry");
+    long seenThrough = after.isEmpty() ? applied : after.getLast().position();
+    var preparation = new Preparation<>(() -> runAfter(after, work), this::history, seenThrough);
     threads.append.add(preparation);
     lastPrepared = preparation;
     return preparation;

@@ -50,6 +50,18 @@ final class WorkersTest {
   }
 
   @Test
+  void workMayFollowEntriesThatHaveJustBeenApplied() {
+    try (var rig = new IndexRig(folder)) {
+      var listed = List.of(rig.publish(BOARD, "1"), rig.publish(BOARD, "2"));
+      var work = rig.index().prepare(listed, () -> rig.index().lastSeq(BOARD));
+      rig.indexes.flush();
+      assertEquals(Optional.of(2L), work.result());
+      rig.publish(BOARD, "3");
+      assertEquals(Optional.empty(), work.result());
+    }
+  }
+
+  @Test
   void preparedWorkOutlivesANoOpButNotAnEventOrANewEpoch() {
     try (var rig = new IndexRig(folder)) {
       rig.publish(BOARD, "1");
