@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import lantern.Race;
+import lantern.base.batch.Batch;
 import lantern.base.batch.TopicDigest;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex;
@@ -103,6 +104,67 @@ final class IndexThreadsTest {
       Race.run(() -> incoming.finish(1, 1), transfers::close);
       installed.forEach(copy -> assertFalse(copy.heads().isClosed()));
     }
+  }
+
+  /** Its leader's clock keeps going back, and it carries a dictionary every few batches. */
+  @Test
+  void aBatchFollowsThoseThatAreBeingAppliedWhileItIsNumbered() {
+    rig.limits = rig.limits.withDictionaryReach(4 << 10);
+    rig.restart();
+    rig.index().timeBatchesBy(() -> 1_000_000 + ThreadLocalRandom.current().nextInt(1_000_000));
+    Race.during(this::leadWithoutWaiting, rig.indexes::tick);
+  }
+
+  private void leadWithoutWaiting() {
+    long[] heads = new long[TOPICS.size()];
+    long dictionary = 0;
+    long timeMillis = 0;
+    for (int named = 0; named < BATCHES; named += dictionary > 0 ? 1 : 0) {
+      var unapplied = rig.lane.unappliedIfFew();
+      for (; unapplied.isEmpty(); unapplied = rig.lane.unappliedIfFew()) turn();
+      var entry = writeAfter(unapplied.get(), heads);
+      var batch = Batch.ofCommitted(entry);
+      if (batch.carriesDictionary()) dictionary = entry.position();
+      assertEquals(dictionary, batch.dictionaryPosition());
+      assertTrue(batch.timeMillis() >= timeMillis);
+      timeMillis = batch.timeMillis();
+    }
+  }
+
+  private Entry writeAfter(List<Entry> unapplied, long[] heads) {
+    int[] chosen =
+        IntStream.concat(IntStream.of(0), random.ints(50, 1, TOPICS.size())).distinct().toArray();
+    long last = rig.log.last().position();
+    String data = "{\"card\":{\"column\":\"in progress\",\"rank\":%d}}";
+    var drafts =
+        IntStream.of(chosen)
+            .mapToObj(
+                i -> new IndexRig.Draft(TOPICS.get(i), "" + last, data.formatted(random.nextInt())))
+            .toList();
+    var lastKey =
+        KeyDigest.of(TOPICS.getFirst(), ("" + (last - 1)).getBytes(StandardCharsets.UTF_8));
+    record Packed(List<LaneIndex.Numbered> events, long seqOfLastKey, byte[] body) {}
+    var prepared =
+        rig.index()
+            .prepare(
+                unapplied,
+                () -> {
+                  var events = rig.number(drafts);
+                  return new Packed(
+                      events, rig.index().seqOfKey(lastKey).orElse(0), rig.index().encode(events));
+                });
+    boolean applies = random.nextBoolean();
+    if (applies) rig.locked(rig.lane::apply);
+    rig.indexes.flush();
+    while (!prepared.isDone()) LockSupport.parkNanos(10_000);
+    var packed = prepared.result().orElseThrow();
+    assertEquals(heads[0], packed.seqOfLastKey);
+    for (int i = 0; i < chosen.length; i++)
+      assertEquals(++heads[chosen[i]], packed.events.get(i).seq());
+    var stamp = new Entry.Stamp(rig.epoch, 1, 0, last, 0, 0);
+    var entry = rig.log.last().next(Entry.Kind.BATCH, stamp, chosen.length, packed.body);
+    rig.locked(() -> rig.lane.adopt(entry));
+    return entry;
   }
 
   private void lead() {
