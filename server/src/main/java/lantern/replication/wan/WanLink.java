@@ -5,6 +5,8 @@ import static lantern.base.cluster.Invariants.check;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Datagrams;
@@ -30,6 +32,8 @@ public final class WanLink {
 
   private static final long NO_QUEUE_NANOS = MILLISECONDS.toNanos(10);
 
+  private static final int MAX_SESSIONS = 16;
+
   private static final System.Logger LOG = System.getLogger(WanLink.class.getName());
 
   private final Wan wan;
@@ -38,10 +42,12 @@ public final class WanLink {
   private final Datagrams datagrams;
   private final LinkSender sender;
 
+  /** The peer's sessions that have been up, in the order in which they first were. */
+  private final SequencedSet<Integer> answered = new LinkedHashSet<>();
+
   private int session;
   private int nextNumber;
   private @Nullable Receiver receiver;
-  private int formerPeerSession;
   private long heardAtNanos;
   private long resumedAtNanos;
 
@@ -238,17 +244,23 @@ public final class WanLink {
   void receive(byte[] datagram, long nowNanos) {
     var header = Header.read(ByteBuffer.wrap(datagram));
     if (receiver == null || header.session() != receiver.session) {
-      // A straggler from before the peer's restart must not undo it.
-      boolean isStraggler =
-          header.session() == formerPeerSession && silenceNanos(nowNanos) < Wan.RETRY_NANOS;
-      if (isStraggler && receiver != null) return;
-      formerPeerSession = receiver == null ? 0 : receiver.session;
+      if (isHeld(nowNanos)) return;
       if (receiver != null) resumedAtNanos = nowNanos;
       receiver = new Receiver(header, nowNanos);
     }
     if (silenceNanos(nowNanos) > Wan.RETRY_NANOS) resumedAtNanos = nowNanos;
     heardAtNanos = nowNanos;
     receiver.receive(header, datagram, nowNanos);
+  }
+
+  /**
+   * The latest session to come up keeps the link for as long as it is heard. Any other is then a
+   * straggler from before a restart, or an old machine with the peer's id.
+   */
+  private boolean isHeld(long nowNanos) {
+    return isUp()
+        && peerSession() == answered.getLast()
+        && silenceNanos(nowNanos) < Wan.RETRY_NANOS;
   }
 
   /** Delivers what has waited for long enough. */
@@ -324,7 +336,8 @@ public final class WanLink {
 
     void receive(Header header, byte[] datagram, long nowNanos) {
       boolean knowsUs = header.peerSession() == WanLink.this.session;
-      if (!knowsUs || !clock.isKnown()) ping();
+      boolean wasUp = clock.isKnown();
+      if (!knowsUs || !wasUp) ping();
       clock.learn(
           header.sentAtNanos(), knowsUs ? header.clockBoundNanos() : PeerClock.UNKNOWN, nowNanos);
       if (clock.isKnown() && clock.hasJumped()) {
@@ -333,6 +346,8 @@ public final class WanLink {
         ping();
         return;
       }
+      if (!wasUp && clock.isKnown()) answered.add(session);
+      if (answered.size() > MAX_SESSIONS) answered.removeFirst();
       var reported = header.grant().queue();
       if (knowsUs && reported.compareTo(outbound().queue()) > 0)
         wan.queueGrew(region, reported, nowNanos);

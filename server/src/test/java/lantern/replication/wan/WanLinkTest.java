@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.WireWriter;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Two ends of a 100 ms link, stepped a millisecond at a time. */
@@ -31,8 +33,9 @@ class WanLinkTest {
   private final Topology topology = topology();
   private long nowNanos;
   private long packets;
-  private final End near = new End("a", "b", 0);
+  private End near = new End("a", "b", 0);
   private final End far = new End("b", "a", 5_000_000 * MILLI);
+  private @Nullable End oldMachine;
   private double loss;
   private int jitterMillis;
   private UnaryOperator<byte[]> tamper = bytes -> bytes;
@@ -96,6 +99,45 @@ class WanLinkTest {
     assertTrue(errorNanos >= 0 && errorNanos < 110 * MILLI, errorNanos + " ns");
   }
 
+  /** Nothing reaches the old machine, since its address is no longer the listed one. */
+  @Test
+  void anOldMachineThatStartsDisplacesNothing() {
+    run(1000, 0);
+    oldMachine = new End("a", "b", 77_000 * MILLI);
+    run(3000, 1);
+    run(200, 0);
+
+    assertEquals(LongStream.range(0, sent).boxed().toList(), far.numbers);
+  }
+
+  /** It has run all along, so its datagrams look like answers. */
+  @Test
+  void anOldMachineThatSpokeInASilenceGivesWayAtOnce() {
+    run(1000, 0);
+    var first = near;
+    near = new End("a", "b", 77_000 * MILLI);
+    run(2000, 0);
+    oldMachine = first;
+    run(1000, 0);
+    run(3000, 1);
+    run(200, 0);
+
+    assertEquals(LongStream.range(0, sent).boxed().toList(), far.numbers);
+  }
+
+  @Test
+  void aStragglerDoesNotUndoARestart() {
+    run(1000, 1);
+    var straggler = flying.stream().filter(it -> it.from.equals(near)).findAny().orElseThrow();
+    flying.remove(straggler);
+    near.restart();
+    run(2000, 1);
+    int session = far.link().peerSession();
+    far.wan.receive(near.id, straggler.bytes, nowNanos + far.offsetNanos);
+
+    assertEquals(session, far.link().peerSession());
+  }
+
   @Test
   void aCutDoesNotMakeALinkFull() {
     run(1000, 2);
@@ -132,10 +174,14 @@ class WanLinkTest {
     for (int i = 0; i < millis; i++, nowNanos += MILLI) {
       while (!flying.isEmpty() && flying.peek().dueNanos <= nowNanos) {
         var packet = flying.poll();
-        var to = packet.from.equals(near) ? far : near;
+        var to = packet.from.equals(far) ? near : far;
         to.wan.receive(packet.from.id, tamper.apply(packet.bytes), nowNanos + to.offsetNanos);
       }
       for (int j = 0; j < messagesPerMilli; j++) near.send(1200);
+      if (oldMachine != null && nowNanos % (250 * MILLI) == 0) {
+        oldMachine.link().ping();
+        oldMachine.wan.flush(nowNanos + oldMachine.offsetNanos);
+      }
       for (var end : List.of(near, far)) {
         end.wan.advance(nowNanos + end.offsetNanos);
         end.wan.flush(nowNanos + end.offsetNanos);
