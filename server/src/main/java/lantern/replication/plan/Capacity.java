@@ -92,6 +92,11 @@ final class Capacity {
     this.load = load;
   }
 
+  /** Whether what the plan sends through it takes no more than this part. */
+  boolean fits(double share) {
+    return load <= share * rate;
+  }
+
   /** Takes over a finding, as from the last planner. */
   void assume(double found) {
     check(Double.isFinite(found), "a finding is a number");

@@ -6,13 +6,19 @@ import static lantern.replication.plan.LaneFeed.LIVE_MILLIS;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.replication.plan.RoutePlan.Route;
 import org.jspecify.annotations.Nullable;
 
-/** One lane's tree as the planner knows it: the parents reported, and the moves under way. */
+/**
+ * One lane's tree as the planner knows it: the parents reported, and the moves under way. A home
+ * with few lanes has each routed in <b>parts</b>, of one stripe or more, so that it has as many to
+ * move as any other.
+ */
 final class LaneTree {
   /** What a lane must gain to be moved. */
   private static final double MOVE_MILLIS = 20;
@@ -31,16 +37,35 @@ final class LaneTree {
 
   /** The lane in one region. One that does not keep it is its own parent, like the home. */
   private static final class Node {
-    long forgivenAtNanos;
+    /** Where each part should come from. The advised parent is one of these. */
+    final int[] sources;
+
+    final long[] forgivenAtNanos;
     boolean isKnown;
     int reported;
     int advised;
     double lagMillis;
 
-    Node(int parent, long nowNanos) {
-      forgivenAtNanos = nowNanos;
+    Node(int parent, int parts, long nowNanos) {
+      sources = new int[parts];
+      forgivenAtNanos = new long[parts];
       reported = parent;
+      takeAllFrom(parent);
+      forgive(nowNanos);
+    }
+
+    void takeAllFrom(int parent) {
       advised = parent;
+      Arrays.fill(sources, parent);
+    }
+
+    void forgive(long nowNanos) {
+      Arrays.fill(forgivenAtNanos, nowNanos);
+    }
+
+    boolean isSplit() {
+      for (int source : sources) if (source != advised) return true;
+      return false;
     }
   }
 
@@ -48,6 +73,7 @@ final class LaneTree {
   private final List<Region> regions;
   private final List<Outbound> outbound;
   private final int home;
+  private final int parts;
   private final Node[] nodes;
   private final LaneDemand demand;
   private long movedAtNanos;
@@ -57,11 +83,12 @@ final class LaneTree {
     this.regions = topology.regions();
     this.outbound = outbound;
     this.home = regions.indexOf(lane.home());
+    this.parts = Split.STRIPES / topology.laneCounts().of(lane.home());
     this.nodes = new Node[regions.size()];
     Arrays.setAll(
         nodes,
         region ->
-            new Node(topology.keeps(regions.get(region), lane.home()) ? home : region, nowNanos));
+            new Node(topology.keeps(regions.get(region), lane.home()) ? home : region, parts, nowNanos));
     this.demand = new LaneDemand(nowNanos);
     this.movedAtNanos = nowNanos - FORGIVE_NANOS;
   }
@@ -76,7 +103,7 @@ final class LaneTree {
 
   /** What the lane's moves were for has ended, so they must not keep it from going back. */
   void forgive(long nowNanos) {
-    for (var node : nodes) node.forgivenAtNanos = nowNanos;
+    for (var node : nodes) node.forgive(nowNanos);
   }
 
   /** Until a region reports, it is taken to have followed the last planner's advice. */
@@ -84,8 +111,18 @@ final class LaneTree {
     if (!route.lane().equals(lane) || route.region().equals(lane.home())) return;
     int region = regions.indexOf(route.region());
     int parent = regions.indexOf(route.advised());
-    if (isInTree(region) && isInTree(parent))
-      nodes[region].advised = nodes[region].reported = parent;
+    if (!isInTree(region) || !isInTree(parent)) return;
+    nodes[region].reported = parent;
+    nodes[region].takeAllFrom(parent);
+  }
+
+  void assume(Split split) {
+    int region = regions.indexOf(split.region());
+    if (!split.lane().equals(lane) || region == home || !isInTree(region)) return;
+    for (int part = 0; part < parts; part++) {
+      int source = regions.indexOf(split.sources().get(part * Split.STRIPES / parts));
+      if (source != region && isInTree(source)) nodes[region].sources[part] = source;
+    }
   }
 
   /** A region with another config file may report a parent that is not. */
@@ -109,6 +146,8 @@ final class LaneTree {
       lagMillis = Math.max(lagMillis, nodes[region].lagMillis);
       leastLagMillis = Math.min(leastLagMillis, nodes[region].lagMillis);
     }
+    if (isSplit() && new Forest(trees()).hasLoop())
+      for (var node : nodes) node.takeAllFrom(node.advised);
     demand.readLeastLag(atHome == null ? 0 : Math.min(lagMillis, leastLagMillis));
     if (atHome != null) demand.read(atHome, lagMillis, nowNanos);
   }
@@ -116,10 +155,11 @@ final class LaneTree {
   /** Adds what this tree sends through each link [from][to] and egress [from][from]. */
   void addLoads(double[][] loads) {
     for (int region = 0; region < nodes.length; region++) {
-      int parent = nodes[region].advised;
-      if (parent == region) continue;
-      loads[parent][region] += demand.rate();
-      loads[parent][parent] += demand.rate();
+      for (int source : nodes[region].sources) {
+        if (source == region) continue;
+        loads[source][region] += demand.rate() / parts;
+        loads[source][source] += demand.rate() / parts;
+      }
     }
   }
 
@@ -131,23 +171,54 @@ final class LaneTree {
       boolean hasFailedOver = parent != node.reported;
       // The puller has failed over, or cannot follow the advice.
       if (node.isKnown) outbound.get(node.advised).link(region).flaps.failed(nowNanos);
-      node.advised = parent;
+      node.takeAllFrom(parent);
       // The way back is priced by that link's own failures.
-      if (hasFailedOver) node.forgivenAtNanos = nowNanos;
+      if (hasFailedOver) node.forgive(nowNanos);
     }
     node.reported = parent;
     node.lagMillis = (double) feed.lagMillis();
   }
 
-  /** The tree as it will be, and what each edge would cost. Moves under way are waited for. */
-  TreeSearch.Lane toSearch(double meanUrgency, boolean hasTurn, long nowNanos) {
+  /** The whole lane, or its parts if it is split or could leave a full link by degrees. */
+  List<TreeSearch.Lane> toSearch(double meanUrgency, boolean hasTurn, boolean maySplit, long nowNanos) {
+    boolean isSplit = isSplit();
+    // On a thin lane, asking for stripes would take more room than it made.
+    boolean isThick = demand.rate() > Outbound.CONTROL_RATE;
+    int count = isSplit || (maySplit && isThick && usesFullLink(nowNanos)) ? parts : 1;
+    var forest = isSplit ? new Forest(trees()) : null;
+    double weight = demand.weight(meanUrgency) / count;
+    return IntStream.range(0, count)
+        .mapToObj(part -> toSearch(part, weight, hasTurn, forest, nowNanos))
+        .toList();
+  }
+
+  private boolean isSplit() {
+    return Arrays.stream(nodes).anyMatch(Node::isSplit);
+  }
+
+  private boolean usesFullLink(long nowNanos) {
+    return IntStream.range(0, nodes.length)
+        .filter(to -> nodes[to].advised != to)
+        .anyMatch(to -> outbound.get(nodes[to].advised).link(to).capacity.isFull(nowNanos));
+  }
+
+  private int[] tree(int part) {
+    return Arrays.stream(nodes).mapToInt(node -> node.sources[part]).toArray();
+  }
+
+  private int[][] trees() {
+    return IntStream.range(0, parts).mapToObj(this::tree).toArray(int[][]::new);
+  }
+
+  /** A part's tree as it will be, and what each edge would cost. Moves under way are waited for. */
+  private TreeSearch.Lane toSearch(int part, double weight, boolean hasTurn, @Nullable Forest forest, long nowNanos) {
     boolean mayMove = hasTurn && nodes[home].isKnown;
     for (var node : nodes) mayMove &= node.advised == node.reported || !node.isKnown;
     double[][] edgeMillis = new double[nodes.length][nodes.length];
     double[][] moveMillis = new double[nodes.length][nodes.length];
     for (int to = 0; to < nodes.length; to++) {
       var child = nodes[to];
-      double moves = (double) Math.max(0, child.forgivenAtNanos - nowNanos) / FORGIVE_NANOS;
+      double moves = (double) Math.max(0, child.forgivenAtNanos[part] - nowNanos) / FORGIVE_NANOS;
       double ownMillis = MOVE_MILLIS * Math.pow(MOVE_DAMPING, moves);
       for (int from = 0; from < nodes.length; from++) {
         var parent = nodes[from];
@@ -158,30 +229,61 @@ final class LaneTree {
         // A parent that is further behind than its child has nothing to send it yet.
         double waitMillis = Math.max(0, parent.lagMillis - child.lagMillis - LIVE_MILLIS / 2);
         moveMillis[from][to] =
-            parent.isKnown && child.isKnown
+            parent.isKnown && child.isKnown && (forest == null || !forest.feeds(to, from))
                 ? ownMillis + waitMillis + flaps.priceMillis()
                 : Double.POSITIVE_INFINITY;
       }
     }
-    int[] tree = Arrays.stream(nodes).mapToInt(node -> node.advised).toArray();
-    return new TreeSearch.Lane(
-        home, demand.weight(meanUrgency), tree, mayMove, edgeMillis, moveMillis);
+    return new TreeSearch.Lane(home, weight, tree(part), mayMove, edgeMillis, moveMillis);
   }
 
-  /** Makes this the tree to move to, and gives the routes that say so. */
-  List<Route> advise(int[] tree, long nowNanos) {
-    var routes = new ArrayList<Route>();
+  /**
+   * Makes these the trees to move to. If they would close a loop together, only the first part that
+   * changes does so, and takes the others along if the lane is whole.
+   *
+   * @param better one for each that {@link #toSearch} gave
+   */
+  void advise(List<int[]> better, long nowNanos) {
+    int[][] present = trees();
+    int[][] trees = new int[parts][];
+    Arrays.setAll(trees, part -> better.get(part % better.size()));
+    if (Arrays.deepEquals(trees, present)) return;
+    if (better.size() > 1 && new Forest(trees).hasLoop()) {
+      int first = 0;
+      while (Arrays.equals(trees[first], present[first])) first++;
+      int[] tree = trees[first];
+      if (isSplit()) trees = present;
+      else Arrays.fill(trees, tree);
+      trees[first] = tree;
+      if (new Forest(trees).hasLoop()) return;
+    }
     for (int region = 0; region < nodes.length; region++) {
       var node = nodes[region];
-      if (tree[region] != node.advised) {
-        node.advised = tree[region];
-        movedAtNanos = nowNanos;
-        node.forgivenAtNanos = Math.max(node.forgivenAtNanos, nowNanos) + FORGIVE_NANOS;
+      for (int part = 0; part < parts; part++) {
+        if (trees[part][region] == node.sources[part]) continue;
+        node.sources[part] = trees[part][region];
+        node.forgivenAtNanos[part] = Math.max(node.forgivenAtNanos[part], nowNanos) + FORGIVE_NANOS;
       }
-      if (!isInTree(region) || (node.reported == home && node.advised == home)) continue;
-      var present = regions.get(node.reported);
-      routes.add(new Route(lane, regions.get(region), present, regions.get(node.advised)));
+      if (Arrays.stream(node.sources).noneMatch(it -> it == node.advised)) node.advised = node.sources[0];
     }
-    return routes;
+    movedAtNanos = nowNanos;
+  }
+
+  Stream<Route> routes() {
+    return IntStream.range(0, nodes.length)
+        .filter(it -> isInTree(it) && (nodes[it].reported != home || nodes[it].advised != home))
+        .mapToObj(it -> new Route(lane, regions.get(it), regions.get(nodes[it].reported), regions.get(nodes[it].advised)));
+  }
+
+  Stream<Split> splits() {
+    return IntStream.range(0, nodes.length)
+        .filter(region -> nodes[region].isSplit())
+        .mapToObj(region -> new Split(lane, regions.get(region), sourcesByStripe(nodes[region])));
+  }
+
+  private List<Region> sourcesByStripe(Node node) {
+    return IntStream.range(0, Split.STRIPES)
+        .mapToObj(stripe -> regions.get(node.sources[stripe * parts / Split.STRIPES]))
+        .toList();
   }
 }

@@ -3,6 +3,7 @@ package lantern.replication.plan;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
@@ -132,6 +133,13 @@ final class PlanCodec {
     out.list(
         plan.probes(),
         it -> write(write(out.int64(it.id()), it.from()), it.to()).number(it.bytes()));
+    if (plan.splits().isEmpty()) return;
+    out.list(
+        plan.splits(),
+        it -> {
+          write(write(out, it.lane()), it.region());
+          it.sources().forEach(source -> write(out, source));
+        });
   }
 
   private final class Reader {
@@ -186,7 +194,13 @@ final class PlanCodec {
       var probes = new ArrayList<LinkProbe>();
       in.list(() -> probes.add(new LinkProbe(in.int64(), region(), region(), size())));
       probes.removeIf(it -> !knows(it.from(), it.to()) || it.from().equals(it.to()));
-      return new RoutePlan(routes, bottlenecks, probes);
+      List<Split> splits = in.hasMore() ? in.list(this::split) : List.of();
+      return new RoutePlan(
+          routes, bottlenecks, probes, splits.stream().filter(it -> it.isAmong(topology.regions())).toList());
+    }
+
+    private Split split() {
+      return new Split(lane(), region(), Stream.generate(this::region).limit(Split.STRIPES).toList());
     }
 
     private boolean knows(Region... regions) {

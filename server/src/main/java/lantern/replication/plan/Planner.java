@@ -32,6 +32,9 @@ final class Planner {
   /** A lane that moves brings a round trip of backlog. The detour clears that in this time. */
   private static final long MOVE_GAP_NANOS = Capacity.MEMORY_NANOS;
 
+  /** A part of a lane leaves its backlog behind, so a link that now has room stays full a while. */
+  private static final long DRAIN_NANOS = 6 * MOVE_GAP_NANOS;
+
   /** After this long over capacity, with no link come back, more moves would only chase noise. */
   private static final long HOPE_NANOS = SECONDS.toNanos(20);
 
@@ -52,6 +55,7 @@ final class Planner {
     regions.forEach(_ -> outbound.add(new Outbound(regions.size(), nowNanos)));
     topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, topology, outbound, nowNanos)));
     last.routes().forEach(route -> trees.forEach(tree -> tree.assume(route)));
+    last.splits().forEach(split -> trees.forEach(tree -> tree.assume(split)));
     for (var known : last.bottlenecks()) {
       var to = known.to() == null ? known.from() : known.to();
       capacity(regions.indexOf(known.from()), regions.indexOf(to))
@@ -61,8 +65,9 @@ final class Planner {
 
   /**
    * @param heard the surveys of the regions that are heard
+   * @param maySplit every replica can send and take stripes
    */
-  RoutePlan plan(Map<Region, Survey> heard, long nowNanos) {
+  RoutePlan plan(Map<Region, Survey> heard, boolean maySplit, long nowNanos) {
     var surveys = regions.stream().map(heard::get).toArray(Survey[]::new);
     for (int from = 0; from < regions.size(); from++) readLinks(from, surveys, nowNanos);
     trees.forEach(tree -> tree.read(surveys, nowNanos));
@@ -74,16 +79,30 @@ final class Planner {
       first = end;
     }
 
-    var lanes = lanes(LaneDemand.meanUrgency(demands), nowNanos);
-    int[][] better = newSearch(nowNanos).improve(lanes);
-    for (int i = 0; i < better.length; i++) {
-      if (!mayMoveNow(lanes.get(i).tree(), better[i], nowNanos)) better[i] = lanes.get(i).tree();
+    // Lanes leave a full egress together, and so whole.
+    boolean splits = maySplit && !isAnyEgressFull(nowNanos);
+    var parts = parts(LaneDemand.meanUrgency(demands), splits, nowNanos);
+    var better =
+        Arrays.asList(newSearch(nowNanos).improve(parts.stream().flatMap(List::stream).toList())).iterator();
+    for (int i = 0; i < trees.size(); i++) {
+      var allowed = new ArrayList<int[]>();
+      for (var part : parts.get(i)) {
+        int[] tree = better.next();
+        allowed.add(mayMoveNow(part.tree(), tree, parts.get(i).size() > 1, nowNanos) ? tree : part.tree());
+      }
+      trees.get(i).advise(allowed, nowNanos);
     }
-    var routes = new ArrayList<Route>();
-    for (int i = 0; i < better.length; i++) routes.addAll(trees.get(i).advise(better[i], nowNanos));
     var bottlenecks = bottlenecks(nowNanos);
     if (bottlenecks.stream().noneMatch(it -> it.load() > it.capacity())) hopefulAtNanos = nowNanos;
-    return new RoutePlan(routes, bottlenecks, probes(surveys, nowNanos));
+    return new RoutePlan(
+        trees.stream().flatMap(LaneTree::routes).toList(),
+        bottlenecks,
+        probes(surveys, nowNanos),
+        trees.stream().flatMap(LaneTree::splits).toList());
+  }
+
+  private boolean isAnyEgressFull(long nowNanos) {
+    return outbound.stream().anyMatch(it -> it.egress().isFull(nowNanos));
   }
 
   private List<LinkProbe> probes(@Nullable Survey[] surveys, long nowNanos) {
@@ -104,29 +123,34 @@ final class Planner {
    * Repairs already carry what a full link cannot. So its lanes leave one at a time, and each shows
    * whether the detour has room before the next goes. A full egress leaves no such time.
    */
-  private boolean mayMoveNow(int[] tree, int[] better, long nowNanos) {
-    if (outbound.stream().anyMatch(it -> it.egress().isFull(nowNanos))) return true;
+  private boolean mayMoveNow(int[] tree, int[] better, boolean isPart, long nowNanos) {
+    if (isAnyEgressFull(nowNanos)) return true;
     var left =
         IntStream.range(0, tree.length)
             .filter(to -> better[to] != tree[to])
             .mapToObj(to -> outbound.get(tree[to]).link(to))
             .filter(link -> link.capacity.isFull(nowNanos))
             .toList();
-    if (left.stream().anyMatch(link -> nowNanos - link.leftAtNanos < MOVE_GAP_NANOS)) return false;
+    for (var link : left) {
+      boolean isDraining = isPart && link.capacity.fits(SHORT_SHARE);
+      if (nowNanos - link.leftAtNanos < (isDraining ? DRAIN_NANOS : MOVE_GAP_NANOS)) return false;
+    }
     left.forEach(link -> link.leftAtNanos = nowNanos);
     return true;
   }
 
-  /** Among many regions the lanes take turns, so that a round stays short. */
-  private List<TreeSearch.Lane> lanes(double meanUrgency, long nowNanos) {
+  /**
+   * Each lane, whole or in stripes. Among many regions the lanes take turns, so that a round stays short.
+   */
+  private List<List<TreeSearch.Lane>> parts(double meanUrgency, boolean maySplit, long nowNanos) {
     int turns =
         Math.max(laneCounts.most(regions), (int) (SEARCH_BUDGET / Math.pow(regions.size(), 3)));
     boolean isHopeless = nowNanos - hopefulAtNanos > HOPE_NANOS;
-    var lanes = new ArrayList<TreeSearch.Lane>();
+    var lanes = new ArrayList<List<TreeSearch.Lane>>();
     for (int i = 0; i < trees.size(); i++) {
       boolean hasTurn = Math.floorMod(i - nextTurn, trees.size()) < turns;
       if (isHopeless && trees.get(i).hasMovedLately(nowNanos)) hasTurn = false;
-      lanes.add(trees.get(i).toSearch(meanUrgency, hasTurn, nowNanos));
+      lanes.add(trees.get(i).toSearch(meanUrgency, hasTurn, maySplit, nowNanos));
     }
     nextTurn = (nextTurn + turns) % trees.size();
     return lanes;

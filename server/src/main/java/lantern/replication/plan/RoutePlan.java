@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param routes all but those that come straight from the home and are to stay so
  * @param probes those that are under way
  */
-public record RoutePlan(List<Route> routes, List<Bottleneck> bottlenecks, List<LinkProbe> probes) {
-  static final RoutePlan NONE = new RoutePlan(List.of(), List.of(), List.of());
+public record RoutePlan(List<Route> routes, List<Bottleneck> bottlenecks, List<LinkProbe> probes, List<Split> splits) {
+  static final RoutePlan NONE = new RoutePlan(List.of(), List.of(), List.of(), List.of());
 
   /**
    * Where a region should pull a lane. A move applies only while the region still pulls from {@code
@@ -43,6 +43,7 @@ public record RoutePlan(List<Route> routes, List<Bottleneck> bottlenecks, List<L
             .toList(),
         probes.stream()
             .filter(it -> regions.contains(it.from()) && regions.contains(it.to()))
-            .toList());
+            .toList(),
+        splits.stream().filter(it -> it.isAmong(regions)).toList());
   }
 }

@@ -14,7 +14,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Residency;
@@ -55,6 +57,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private final ReplicaId self;
   private final Region region;
   private final Topology topology;
+  private final Levels levels;
   private final Channel neighbours;
   private final Meter meter;
   private final Wan wan;
@@ -63,6 +66,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private final Map<ReplicaId, Dated> surveys = new LinkedHashMap<>();
   private final Map<Region, LinkState> states = new LinkedHashMap<>();
   private final Map<LaneId, Route> routes = new HashMap<>();
+  private final Map<LaneId, Split> splits = new HashMap<>();
 
   private @Nullable ReplicaId designated;
   private @Nullable Planner planner;
@@ -77,10 +81,11 @@ public final class Routing implements Endpoint, Wan.Listener {
   private long floodedAllAtNanos;
   private long toldAtNanos;
 
-  public Routing(ReplicaId self, Topology topology, Wan wan, Channel neighbours, long nowNanos) {
+  public Routing(ReplicaId self, Topology topology, Levels levels, Wan wan, Channel neighbours, long nowNanos) {
     this.self = self;
     this.region = topology.regionOf(self);
     this.topology = topology;
+    this.levels = levels;
     this.neighbours = neighbours;
     this.meter = new Meter(region, topology, wan, nowNanos);
     this.wan = wan;
@@ -114,6 +119,11 @@ public final class Routing implements Endpoint, Wan.Listener {
   public Route route(LaneId lane) {
     var route = routes.get(lane);
     return route != null ? route : new Route(lane, region, lane.home(), lane.home());
+  }
+
+  /** Null if this region should take all of the lane from its parent. */
+  public @Nullable Split split(LaneId lane) {
+    return splits.get(lane);
   }
 
   /**
@@ -251,7 +261,7 @@ public final class Routing implements Endpoint, Wan.Listener {
       if (planner == null) planner = new Planner(topology, plan, nowNanos);
       var all = new LinkedHashMap<>(Map.of(region, own));
       states.forEach((other, state) -> all.put(other, state.survey()));
-      follow(planner.plan(all, nowNanos), nowNanos);
+      follow(planner.plan(all, levels.allows(FeatureLevel.RELEASE_0_8), nowNanos), nowNanos);
     } else {
       planner = null;
     }
@@ -314,16 +324,18 @@ public final class Routing implements Endpoint, Wan.Listener {
   /** Adopts a plan, and gives the neighbours this region's part of it. */
   private void follow(RoutePlan next, long nowNanos) {
     var before = Map.copyOf(routes);
+    var splitBefore = Map.copyOf(splits);
     adopt(next, nowNanos);
     var probes = next.probes().stream().filter(it -> it.from().equals(region)).toList();
     prober.send(probes, to -> meter.freshestLink(to, nowNanos), nowNanos);
-    if (routes.equals(before) && nowNanos - toldAtNanos < STALE_NANOS / 2) return;
+    if (routes.equals(before) && splits.equals(splitBefore) && nowNanos - toldAtNanos < STALE_NANOS / 2) return;
     toldAtNanos = nowNanos;
     var part =
         new RoutePlan(
             next.routes().stream().filter(routes::containsValue).toList(),
             next.bottlenecks(),
-            List.of());
+            List.of(),
+            next.splits().stream().filter(splits::containsValue).toList());
     byte[] message = codec.write(new PlanCodec.Advice(part));
     for (var id : topology.neighbours(self)) neighbours.send(id, message, nowNanos);
   }
@@ -373,5 +385,8 @@ public final class Routing implements Endpoint, Wan.Listener {
     routes.clear();
     for (var route : next.routes())
       if (route.region().equals(region)) routes.put(route.lane(), route);
+    splits.clear();
+    for (var split : next.splits())
+      if (split.region().equals(region)) splits.put(split.lane(), split);
   }
 }

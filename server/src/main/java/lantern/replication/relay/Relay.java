@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -85,6 +86,7 @@ public final class Relay implements Endpoint, Wan.Listener {
   public Relay(
       ReplicaId self,
       Topology topology,
+      Levels levels,
       Map<LaneId, Lane> lanes,
       HomeLanes home,
       Network network,
@@ -105,7 +107,7 @@ public final class Relay implements Endpoint, Wan.Listener {
             random,
             new Neighbourhood(self, topology, home, health, network, room, nowNanos),
             wan,
-            new Routing(self, topology, wan, health.routing(), nowNanos),
+            new Routing(self, topology, levels, wan, health.routing(), nowNanos),
             new LinkScheduler(),
             new BacklogPace(nowNanos),
             reserve,

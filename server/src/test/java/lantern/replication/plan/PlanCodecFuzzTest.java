@@ -35,7 +35,8 @@ class PlanCodecFuzzTest {
       new RoutePlan(
           List.of(new Route(LANE, SYDNEY, LISBON, OREGON)),
           List.of(EGRESS, new Bottleneck(OREGON, SYDNEY, 7, 6, false)),
-          List.of(new LinkProbe(-5, OREGON, SYDNEY, 4)));
+          List.of(new LinkProbe(-5, OREGON, SYDNEY, 4)),
+ List.of(new Split(LANE, SYDNEY, List.of(LISBON, LISBON, LISBON, OREGON, OREGON, OREGON, OREGON, OREGON))));
   private static final LinkState STATE = new LinkState(SYDNEY, -5, SURVEY, List.of(OREGON), PLAN);
 
   static Stream<byte[]> samples() {
@@ -58,7 +59,7 @@ class PlanCodecFuzzTest {
     var survey = new Survey(Map.of(LISBON, FLOW), Map.of(), 4, SURVEY.probeMicros());
     var known =
         new LinkState(
-            SYDNEY, -5, survey, List.of(), new RoutePlan(List.of(), List.of(EGRESS), List.of()));
+            SYDNEY, -5, survey, List.of(), new RoutePlan(List.of(), List.of(EGRESS), List.of(), List.of()));
     var smaller = new PlanCodec(topology(LISBON, SYDNEY));
     assertEquals(new PlanCodec.OfRegion(known), smaller.read(new WireReader(bytes)));
   }
@@ -75,7 +76,7 @@ class PlanCodecFuzzTest {
     }
     if (!(message instanceof PlanCodec.OfRegion(var state))) return;
     var planner = new Planner(THREE, state.plan() == null ? RoutePlan.NONE : state.plan(), 0);
-    var advice = new PlanCodec.Advice(planner.plan(Map.of(SYDNEY, state.survey()), 1));
+    var advice = new PlanCodec.Advice(planner.plan(Map.of(SYDNEY, state.survey()), true, 1));
     assertEquals(
         advice.plan().routes(),
         ((PlanCodec.Advice) codec.read(new WireReader(codec.write(advice)))).plan().routes());

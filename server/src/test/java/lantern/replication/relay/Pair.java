@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -74,6 +75,7 @@ public final class Pair {
           new Relay(
               id,
               topology,
+              new Levels(Levels.Release.THIS, Levels.Folder.NONE),
               Map.of(LANE, lane),
               new Leaderless(),
               network,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Checksum;
@@ -12,6 +13,7 @@ import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.topic.Epoch;
 import lantern.replication.history.Mandate;
+import lantern.replication.plan.Split;
 import lantern.replication.relay.message.Ranges.Range;
 import lantern.replication.relay.message.WanMessage.Advert;
 import lantern.replication.relay.message.WanMessage.Head;
@@ -77,8 +79,7 @@ public final class WanCodec {
     return (switch (message) {
           case Report m -> write(out.choice(Tag.REPORT), m);
           case Order m -> write(out.choice(Tag.ORDER), m);
-          case Request m ->
-              write(out.choice(Tag.REQUEST).number(m.series()).number(m.number()), m.ranges());
+          case Request m -> write(out.choice(Tag.REQUEST), m);
           case Advert m -> write(out.choice(Tag.ADVERT), m);
           case Piece m -> write(out.choice(Tag.PIECE), m);
           case Progress m -> write(out.choice(Tag.PROGRESS), m);
@@ -101,8 +102,10 @@ public final class WanCodec {
               in.choice(Stop.values()),
               in.count(),
               rate(in),
-              in.hasMore() && in.flag());
-      case REQUEST -> new Request(id(in), in.count(), ranges(in));
+              in.hasMore() && in.flag(),
+              in.hasMore() ? in.below(1 << Split.STRIPES) : 0,
+              leftAhead(in));
+      case REQUEST -> new Request(id(in), in.count(), ranges(in), in.hasMore() ? in.below(Split.STRIPES + 1) : 0);
       case ADVERT ->
           new Advert(
               RelayCodec.optionalReplica(in),
@@ -128,7 +131,8 @@ public final class WanCodec {
               in.flag() ? new Watermark(in.logId(), in.int64()) : null,
               span(in),
               span(in),
-              in.hasMore() ? in.choice(Shedding.values()) : Shedding.NOBODY);
+              in.hasMore() ? in.choice(Shedding.values()) : Shedding.NOBODY,
+              leftAhead(in));
       case HEAD -> head(in);
       case SERVED -> new Served(id(in), in.count());
     };
@@ -142,7 +146,24 @@ public final class WanCodec {
   private static WireWriter write(WireWriter out, Order m) {
     out.number(m.subscription()).logId(m.mark()).number(m.from()).choice(m.stop());
     out.number(m.creditBytes()).number(m.skipRate());
-    return m.mayBeShed() ? out.flag(true) : out;
+    if (m.stripesToLeave() == 0 && m.left().equals(LeftAhead.NONE))
+      return m.mayBeShed() ? out.flag(true) : out;
+    return write(out.flag(m.mayBeShed()).number(m.stripesToLeave()), m.left());
+  }
+
+  private static WireWriter write(WireWriter out, Request m) {
+    write(out.number(m.series()).number(m.number()), m.ranges());
+    return m.stripes() == 0 ? out : out.number(m.stripes());
+  }
+
+  private static WireWriter write(WireWriter out, LeftAhead left) {
+    left.untilPositions().forEach(out::number);
+    return out;
+  }
+
+  private static LeftAhead leftAhead(WireReader in) {
+    if (!in.hasMore()) return LeftAhead.NONE;
+    return new LeftAhead(Stream.generate(in::count).limit(Split.STRIPES).toList());
   }
 
   private static WireWriter write(WireWriter out, Advert m) {
@@ -172,6 +193,7 @@ public final class WanCodec {
     out.number(m.passedBytes()).flag(watermark != null);
     if (watermark != null) out.logId(watermark.mark()).int64(watermark.asOfNanos());
     out.number(m.unfedNanos()).number(m.beatNanos());
+    if (!m.left().equals(LeftAhead.NONE)) return write(out.choice(m.shedding()), m.left());
     return m.shedding() == Shedding.NOBODY ? out : out.choice(m.shedding());
   }
 

@@ -39,6 +39,8 @@ public sealed interface WanMessage {
    * @param creditBytes how much the subscription may have passed in all
    * @param skipRate how many bytes a second of a backlog may be left for other regions to send
    * @param mayBeShed a region that is nearer to the home could send all of it
+   * @param stripesToLeave a bit for each stripe that another region is to send
+   * @param left what the sender has promised so far, in case it has forgotten
    */
   record Order(
       int subscription,
@@ -47,8 +49,16 @@ public sealed interface WanMessage {
       Stop stop,
       long creditBytes,
       long skipRate,
-      boolean mayBeShed)
-      implements Upstream {}
+      boolean mayBeShed,
+      int stripesToLeave,
+      LeftAhead left)
+      implements Upstream {
+    /** For the whole lane. */
+    public Order(
+        int subscription, LogId mark, long from, Stop stop, long creditBytes, long skipRate, boolean mayBeShed) {
+      this(subscription, mark, from, stop, creditBytes, skipRate, mayBeShed, 0, LeftAhead.NONE);
+    }
+  }
 
   /** The order is part of the peer format. */
   enum Stop {
@@ -63,8 +73,10 @@ public sealed interface WanMessage {
    * waits for what it does not have yet, and any other does for a moment.
    *
    * @param series a new one cancels all earlier requests
+   * @param stripes if not zero, it asks ahead, for entries of so many stripes. Those requests have
+   *     a series of their own, so that no repair waits behind them
    */
-  record Request(int series, long number, List<Range> ranges) implements Upstream {}
+  record Request(int series, long number, List<Range> ranges, int stripes) implements Upstream {}
 
   /**
    * What a replica has of the lane, and how it gets more.
@@ -144,7 +156,8 @@ public sealed interface WanMessage {
       @Nullable Watermark watermark,
       long unfedNanos,
       long beatNanos,
-      Shedding shedding)
+      Shedding shedding,
+      LeftAhead left)
       implements Downstream {}
 
   /**

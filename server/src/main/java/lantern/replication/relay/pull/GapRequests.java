@@ -187,12 +187,9 @@ final class GapRequests {
     long rate = 0;
     for (var source : helpers(parent, nowNanos)) {
       var advert = source.advert();
-      if (advert == null || source.region().equals(parent.region())) continue;
-      boolean keepsUp =
-          sources.behindNanos(source, nowNanos) == 0
-              && !advert.path().upstream().contains(localLane.region());
+      if (advert == null || !sources.keepsUpBeside(source, parent, nowNanos)) continue;
       boolean isWanted = parent.isFull() || routing.hasRoom(source.region(), advert.rate());
-      if (keepsUp && isWanted) rate += laneShare(source);
+      if (isWanted) rate += laneShare(source);
     }
     return rate;
   }
@@ -220,34 +217,18 @@ final class GapRequests {
     return advert != null && LocalLane.isFed(advert.unfedNanos()) && !parent.isFull();
   }
 
-  /** A little over this lane's part of the link's rate, so that the rate is pressed to rise. */
+  /** A little over this lane's part of the link's rate, so that the rate is pressed to rise, less what its stripes take. */
   private static long laneShare(RemoteSource source) {
     var advert = source.advert();
     long own = advert == null ? 1 : Math.max(1, advert.rate());
     long demand = Math.max(source.link().peerDemand(), own);
     double share = Math.max(MIN_SHARE, (double) own / demand);
-    return (long)
-        (1.1 * share * source.link().inbound().backlogRate(demand, source.link().roundTripNanos()));
+    double rate = 1.1 * share * source.link().inbound().backlogRate(demand, source.link().roundTripNanos());
+    return (long) Math.max(MIN_SHARE * rate, rate - (double) source.stripesRate());
   }
 
-  /**
-   * One in each region that seems to hold the history being pulled, since a region's replicas share
-   * its link. Each entry is checked all the same.
-   */
   private List<RemoteSource> helpers(@Nullable RemoteSource parent, long nowNanos) {
-    var parents = parent == null ? null : parent.advert();
-    var epoch = parents == null ? localLane.mark().epoch() : parents.epoch();
-    var helpers = new LinkedHashMap<Region, RemoteSource>();
-    for (var source : sources.all()) {
-      var advert = sources.offer(source, nowNanos);
-      if (advert == null || !advert.epoch().equals(epoch)) continue;
-      var other = helpers.get(source.region());
-      if (other == null
-          || source.equals(parent)
-          || (!other.equals(parent) && sources.isAvoided(other)))
-        helpers.put(source.region(), source);
-    }
-    return new ArrayList<>(helpers.values());
+    return sources.helpers(parent, localLane.mark().epoch(), nowNanos);
   }
 
   /** A parent with no room would send a hole only in place of what follows it. */

@@ -2,7 +2,9 @@ package lantern.replication.relay.pull;
 
 import lantern.base.log.LogId;
 import lantern.base.topic.Epoch;
+import lantern.replication.relay.message.LeftAhead;
 import lantern.replication.relay.message.Offsets;
+import lantern.replication.relay.message.Ranges;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.message.WanMessage.Order;
 import lantern.replication.relay.message.WanMessage.Piece;
@@ -24,6 +26,7 @@ final class ParentSubscription {
   private Verdict verdict = Verdict.PARKED;
   private Stop stop = Stop.NO;
   private Shedding shedding = Shedding.NOBODY;
+  private LeftAhead left = LeftAhead.NONE;
   private long passedBytes;
   private long beatNanos;
   private long movedAtNanos;
@@ -104,6 +107,7 @@ final class ParentSubscription {
     beatNanos = progress.beatNanos();
     advance(progress.next(), reassembly, nowNanos);
     endAt(progress.fence(), reassembly);
+    leave(left.and(progress.left(), next), reassembly);
   }
 
   void writeOff(Reassembly reassembly) {
@@ -116,15 +120,16 @@ final class ParentSubscription {
    * @param roomBytes how much more the puller could hold
    */
   @Nullable Order order(
-      LogId mark, long roomBytes, long skipRate, boolean mayBeShed, long nowNanos) {
+      LogId mark, long roomBytes, long skipRate, boolean mayBeShed, int stripesToLeave, long nowNanos) {
     if (roomBytes <= 0) movedAtNanos = nowNanos;
     var order =
-        new Order(id, mark, next, stop, Math.max(0, passedBytes + roomBytes), skipRate, mayBeShed);
+        new Order(id, mark, next, stop, Math.max(0, passedBytes + roomBytes), skipRate, mayBeShed, stripesToLeave, left);
     boolean isNews =
         sent == null
             || sent.stop() != stop
             || (sent.skipRate() == 0) != (skipRate == 0)
-            || sent.mayBeShed() != mayBeShed;
+            || sent.mayBeShed() != mayBeShed
+ || sent.stripesToLeave() != stripesToLeave;
     boolean needsCredit =
         sent != null && roomBytes > 0 && order.creditBytes() - sent.creditBytes() > roomBytes / 8;
     if (!isNews && !needsCredit && nowNanos < orderAtNanos) return null;
@@ -150,7 +155,7 @@ final class ParentSubscription {
   private void advance(long offset, Reassembly reassembly, long nowNanos) {
     long reached = Math.min(offset, fence);
     if (reached <= next) return;
-    reassembly.release(next, reached);
+    release(next, reached, reassembly);
     reassembly.reached(reached);
     next = reached;
     movedAtNanos = nowNanos;
@@ -159,7 +164,19 @@ final class ParentSubscription {
   private void endAt(long offset, Reassembly reassembly) {
     long end = Math.max(offset, next);
     if (end >= fence) return;
-    reassembly.release(end, fence);
+    release(end, fence, reassembly);
     fence = end;
+  }
+
+  private void leave(LeftAhead more, Reassembly reassembly) {
+    if (more.equals(left)) return;
+    var owed = Ranges.of(more.owed(next, fence));
+    for (var gap : owed.gaps(next, fence)) release(gap.from(), gap.until(), reassembly);
+    left = more;
+  }
+
+  /** What was left ahead has been released already, and another source may owe it by now. */
+  private void release(long from, long until, Reassembly reassembly) {
+    for (var part : left.owed(from, until)) reassembly.release(part.from(), part.until());
   }
 }

@@ -63,6 +63,7 @@ public final class Puller {
   private final RemoteSources sources;
   private final RoutePolicy policy;
   private final GapRequests repairs;
+  private final StripeRequests stripes;
   private final Reassembly reassembly;
   private final RouteChanges changes;
   private final Choke choke;
@@ -92,6 +93,7 @@ public final class Puller {
     this.sources = new RemoteSources(context, localLane.id(), codec);
     this.policy = new RoutePolicy(context, localLane, sources);
     this.repairs = new GapRequests(context.routing(), localLane, sources, nowNanos);
+    this.stripes = new StripeRequests(context.routing(), localLane, sources);
     this.changes = new RouteChanges(localLane.id(), tally);
     this.choke = new Choke(context, localLane, sources);
     this.reportedAtNanos = nowNanos;
@@ -217,6 +219,8 @@ public final class Puller {
     choke.watch(mayPull ? presentParent() : null, nowNanos);
     repairs.chooseFallback(nowNanos);
     steer(nowNanos);
+    stripes.chooseHelpers(mayPull ? presentParent() : null, nowNanos);
+    if (!mayPull) for (var source : sources.all()) source.withdrawStripes(nowNanos);
   }
 
   private void tick(SnapshotPull pull, long nowNanos) {
@@ -241,6 +245,7 @@ public final class Puller {
     sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
     if (needsSteering(nowNanos)) steer(nowNanos);
     long nextNanos = mayPull ? repairs.ask(reassembly, nextParent(), nowNanos) : Long.MAX_VALUE;
+    if (mayPull) stripes.ask(reassembly, nowNanos);
     for (var source : sources.all()) {
       source.dropSubscriptionIfDone();
       nextNanos = Math.min(nextNanos, source.repeatRequest(reassembly, nowNanos));
@@ -410,7 +415,7 @@ public final class Puller {
     long skipRate = repairs.skipRate(source, nowNanos);
     var order =
         subscription.order(
-            localLane.mark(), roomBytes, skipRate, repairs.mayBeShed(source), nowNanos);
+            localLane.mark(), roomBytes, skipRate, repairs.mayBeShed(source), stripes.stripesToLeave(), nowNanos);
     if (order != null) codec.send(source.link(), order, nowNanos);
     if (order != null && !sources.isHeard(source, nowNanos))
       subscription.repeatOrder(nowNanos + RelayTiming.SLOW_NANOS);

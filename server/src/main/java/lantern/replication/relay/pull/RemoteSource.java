@@ -8,6 +8,7 @@ import lantern.base.cluster.Region;
 import lantern.base.log.LogId;
 import lantern.base.meter.Streak;
 import lantern.base.topic.Epoch;
+import lantern.replication.plan.Split;
 import lantern.replication.relay.message.Ranges.Range;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.message.WanCodec;
@@ -27,12 +28,10 @@ final class RemoteSource {
 
   private static final int LOSS_RUN_BEATS = 6;
 
-  private record Asked(Request request, long atNanos) {}
-
   private final WanLink link;
-  private final WanCodec codec;
   private final boolean isHome;
-  private final Deque<Asked> asked = new ArrayDeque<>();
+  private final OpenRequests repairs;
+  private final OpenRequests stripes;
 
   /** It is being given up, and is asked for nothing more. */
   private final Streak dismissed = new Streak();
@@ -41,16 +40,14 @@ final class RemoteSource {
   private @Nullable ParentSubscription subscription;
   private Head head = new Head(0, 0, 0);
   private long spokeAtNanos;
-  private int series;
-  private long requests;
-  private long repeatAtNanos;
   private long spentUntilNanos = Long.MIN_VALUE;
 
   RemoteSource(WanLink link, WanCodec codec, boolean isHome, RandomGenerator random) {
     this.link = link;
-    this.codec = codec;
     this.isHome = isHome;
-    this.series = random.nextInt(Integer.MAX_VALUE);
+    int series = random.nextInt(Integer.MAX_VALUE);
+    this.repairs = new OpenRequests(link, codec, series);
+    this.stripes = new OpenRequests(link, codec, (series ^ 1 << 30) % Integer.MAX_VALUE);
   }
 
   WanLink link() {
@@ -176,7 +173,12 @@ final class RemoteSource {
   }
 
   boolean owesAnything() {
-    return subscription != null || !asked.isEmpty();
+    return isFeeding() || !repairs.isEmpty();
+  }
+
+  /** Whether it is to send entries that are yet to be written. */
+  boolean isFeeding() {
+    return subscription != null || !stripes.isEmpty();
   }
 
   ParentSubscription subscribe(int id, Epoch askedIn, long from, long nowNanos) {
@@ -185,11 +187,16 @@ final class RemoteSource {
   }
 
   void request(List<Range> ranges, Reassembly reassembly, long nowNanos) {
-    // The last one goes again, since finding out that it was lost would take a round trip.
-    if (!asked.isEmpty()) sendAgain(reassembly, nowNanos);
-    asked.add(new Asked(new Request(series, ++requests, ranges), nowNanos));
-    codec.send(link, asked.getLast().request, nowNanos);
-    repeatAtNanos = nowNanos + RelayTiming.FAST_NANOS;
+    repairs.add(ranges, 0, reassembly, nowNanos);
+  }
+
+  void requestStripes(List<Range> ranges, int count, Reassembly reassembly, long nowNanos) {
+    stripes.add(ranges, count, reassembly, nowNanos);
+  }
+
+  /** The bytes a second that its stripes take. */
+  long stripesRate() {
+    return advert == null ? 0 : advert.rate() * stripes.stripes() / Split.STRIPES;
   }
 
   /** How many bytes may be requested now, if they are to be asked for at this rate. */
@@ -204,24 +211,18 @@ final class RemoteSource {
 
   /** How much longer than a round trip its oldest request has taken. */
   long requestWaitNanos(long nowNanos) {
-    if (asked.isEmpty()) return 0;
-    return Math.max(0, nowNanos - asked.getFirst().atNanos - link.roundTripNanos());
+    return repairs.waitNanos(nowNanos);
   }
 
   void receive(Served served, Reassembly reassembly) {
-    if (served.series() == series) releaseRequests(served.throughNumber(), reassembly);
+    repairs.receive(served, reassembly);
+    stripes.receive(served, reassembly);
   }
 
-  /** Repeats the last request if it is time, and returns when to call again. */
+  /** Repeats the last requests if it is time, and returns when to call again. */
   long repeatRequest(Reassembly reassembly, long nowNanos) {
-    if (asked.isEmpty() || dismissed.holds()) return Long.MAX_VALUE;
-    if (nowNanos >= repeatAtNanos) {
-      sendAgain(reassembly, nowNanos);
-      repeatAtNanos =
-          nowNanos
-              + (link.inbound().isThin() ? 2 * RelayTiming.POLL_NANOS : RelayTiming.SLOW_NANOS);
-    }
-    return repeatAtNanos;
+    if (dismissed.holds()) return Long.MAX_VALUE;
+    return Math.min(repairs.repeat(reassembly, nowNanos), stripes.repeat(reassembly, nowNanos));
   }
 
   void dropSubscriptionIfDone() {
@@ -238,45 +239,16 @@ final class RemoteSource {
   /** Expects nothing more from it, so that what it owed can be asked of others. */
   void writeOff(Reassembly reassembly, long nowNanos) {
     unsubscribe(reassembly);
-    if (asked.isEmpty()) return;
-    releaseRequests(requests, reassembly);
-    cancelRequests(nowNanos); // Should the source still hear this end.
+    repairs.writeOff(reassembly, nowNanos);
+    stripes.writeOff(reassembly, nowNanos);
   }
 
-  /**
-   * For when another puller may be asking for the same bytes. They stay owed until the source has
-   * answered, since some may be on their way.
-   */
+  /** For when another puller may be asking for the same bytes. */
   void withdrawOverdueRequests(long nowNanos) {
-    if (requestWaitNanos(nowNanos) < RelayTiming.POLL_NANOS) return;
-    if (asked.getLast().request.ranges().isEmpty()) return;
-    asked.add(new Asked(cancelRequests(nowNanos), nowNanos));
+    if (requestWaitNanos(nowNanos) >= RelayTiming.POLL_NANOS) repairs.withdraw(nowNanos);
   }
 
-  /** A new series cancels the old one's requests. */
-  private Request cancelRequests(long nowNanos) {
-    series = (series + 1) % Integer.MAX_VALUE;
-    var empty = new Request(series, ++requests, List.of());
-    codec.send(link, empty, nowNanos);
-    return empty;
-  }
-
-  /** Less what has arrived, since a source that has restarted would send that a second time. */
-  private void sendAgain(Reassembly reassembly, long nowNanos) {
-    var last = asked.getLast().request;
-    var ranges =
-        last.ranges().stream().flatMap(it -> reassembly.missing(it.from(), it.until()).stream());
-    codec.send(
-        link,
-        new Request(series, last.number(), ranges.limit(WanCodec.MAX_RANGES).toList()),
-        nowNanos);
-  }
-
-  private void releaseRequests(long throughNumber, Reassembly reassembly) {
-    while (!asked.isEmpty() && asked.getFirst().request.number() <= throughNumber) {
-      for (var range : asked.removeFirst().request.ranges()) {
-        reassembly.release(range.from(), range.until());
-      }
-    }
+  void withdrawStripes(long nowNanos) {
+    stripes.withdraw(nowNanos);
   }
 }

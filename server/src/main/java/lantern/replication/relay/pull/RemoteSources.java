@@ -196,6 +196,34 @@ final class RemoteSources {
         0, MILLISECONDS.toNanos(Math.min(aheadMillis, Integer.MAX_VALUE)) - NOISE_NANOS);
   }
 
+  /**
+   * One in each region that seems to hold the history being pulled, since a region's replicas share
+   * its link. Each entry is checked all the same.
+   */
+  List<RemoteSource> helpers(@Nullable RemoteSource parent, Epoch ownEpoch, long nowNanos) {
+    var parents = parent == null ? null : parent.advert();
+    var epoch = parents == null ? ownEpoch : parents.epoch();
+    var helpers = new LinkedHashMap<Region, RemoteSource>();
+    for (var source : all()) {
+      var advert = offer(source, nowNanos);
+      if (advert == null || !advert.epoch().equals(epoch)) continue;
+      var other = helpers.get(source.region());
+      if (other == null
+          || source.equals(parent)
+          || (!other.equals(parent) && isAvoided(other)))
+        helpers.put(source.region(), source);
+    }
+    return new ArrayList<>(helpers.values());
+  }
+
+  /** Whether it could take a steady share of the lane off the parent's link. */
+  boolean keepsUpBeside(RemoteSource source, RemoteSource parent, long nowNanos) {
+    return source.advert() instanceof Advert advert
+        && !source.region().equals(parent.region())
+        && behindNanos(source, nowNanos) == 0
+        && !advert.path().upstream().contains(context.region());
+  }
+
   void receive(WanLink link, Advert advert, long nowNanos) {
     var source = on(link);
     if (source != null) source.receive(advert);
@@ -285,7 +313,7 @@ final class RemoteSources {
     searches.forEach(
         (region, search) -> {
           if (!context.topology().keeps(region, lane.home())) return;
-          boolean wantsSecond = (isPulling && region.equals(lane.home())) || hasParentIn(region);
+          boolean wantsSecond = (isPulling && region.equals(lane.home())) || isFedFrom(region);
           choose(search, wantsSecond, ids, nowNanos);
           if (nowNanos < search.sampledUntilNanos) ids.add(search.preference.get(search.sampled));
           search.outOfReach.note(isOutOfReach(search, nowNanos), nowNanos);
@@ -313,9 +341,9 @@ final class RemoteSources {
     return false;
   }
 
-  private boolean hasParentIn(Region region) {
+  private boolean isFedFrom(Region region) {
     for (var source : polled.values()) {
-      if (source.subscription() != null && source.region().equals(region)) return true;
+      if (source.isFeeding() && source.region().equals(region)) return true;
     }
     return false;
   }

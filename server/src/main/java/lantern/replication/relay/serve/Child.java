@@ -1,6 +1,7 @@
 package lantern.replication.relay.serve;
 
 import lantern.base.log.Entry;
+import lantern.replication.plan.Split;
 import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.message.WanCodec;
@@ -10,6 +11,7 @@ import lantern.replication.relay.message.WanMessage.Order;
 import lantern.replication.relay.message.WanMessage.Piece;
 import lantern.replication.relay.message.WanMessage.Report;
 import lantern.replication.relay.message.WanMessage.Request;
+import lantern.replication.relay.message.WanMessage.Served;
 import lantern.replication.relay.message.WanMessage.Shedding;
 import lantern.replication.relay.message.WanMessage.Upstream;
 import lantern.replication.relay.state.BacklogPace;
@@ -27,6 +29,9 @@ final class Child implements LinkScheduler.Sender {
   /** A piece holds at least an entry's header, unless the entry or the range ends sooner. */
   private static final int MIN_PIECE_BYTES = 2 * Entry.HEADER_BYTES;
 
+  /** How long a region that is not the parent waits for an entry: one repair on a long link. */
+  private static final long WAIT_NANOS = 2 * RelayTiming.POLL_NANOS;
+
   private final WanLink link;
   private final Egress egress;
   private final LocalLane localLane;
@@ -34,6 +39,7 @@ final class Child implements LinkScheduler.Sender {
   private final WanCodec codec;
   private final BacklogPace pace;
   private final RequestedRanges requests;
+  private final RequestedStripes stripes;
 
   /** Kept when it is over, so that a puller that missed the fence can be told it again. */
   private @Nullable Outflow outflow;
@@ -60,6 +66,7 @@ final class Child implements LinkScheduler.Sender {
     this.codec = new WanCodec(localLane.id());
     this.pace = context.pace();
     this.requests = new RequestedRanges(new EntryCursor(localLane.lane().log(), pace));
+    this.stripes = new RequestedStripes(localLane, pace);
     this.session = link.peerSession();
     this.heardAtNanos = nowNanos;
     this.requestedAtNanos = nowNanos - RelayTiming.LEASE_NANOS;
@@ -90,7 +97,7 @@ final class Child implements LinkScheduler.Sender {
 
   @Override
   public boolean isActive(long nowNanos) {
-    return !requests.isEmpty() || (outflow != null && outflow.isWatched(nowNanos));
+    return !requests.isEmpty() || !stripes.ranges().isEmpty() || (outflow != null && outflow.isWatched(nowNanos));
   }
 
   /**
@@ -136,6 +143,7 @@ final class Child implements LinkScheduler.Sender {
         outflow.obey(order, rate.entriesPerSecond(), nowNanos);
         if (order.stop() != WanMessage.Stop.NO) beatAtNanos = nowNanos;
       }
+      case Request request when request.stripes() > 0 -> stripes.add(request, nowNanos);
       case Request request -> {
         requests.add(request, nowNanos);
         requestedAtNanos = nowNanos;
@@ -152,6 +160,7 @@ final class Child implements LinkScheduler.Sender {
   void refuse() {
     endSubscription();
     requests.clear();
+    stripes.ranges().clear();
   }
 
   private void noteRestart() {
@@ -180,31 +189,48 @@ final class Child implements LinkScheduler.Sender {
       outflow.shed(nowNanos);
       requests.clear();
     }
-    if (requests.due(isSubscribed(), nowNanos) != null) return Priority.BACKLOG;
-    var entry = outflow == null ? null : outflow.due(nowNanos);
-    if (outflow == null || entry == null) return null;
-    return outflow.isFresh(entry) ? Priority.FRESH : Priority.BACKLOG;
+    if (dueRepair(nowNanos) != null) return Priority.BACKLOG;
+    var entry = stripes.due(nowNanos);
+    if (entry == null && outflow != null) entry = outflow.due(nowNanos);
+    if (entry == null) return null;
+    return localLane.ageNanos(entry) < RelayTiming.SLOW_NANOS ? Priority.FRESH : Priority.BACKLOG;
+  }
+
+  /** A parent waits for as long as it takes for entries that are yet to come. */
+  private @Nullable Entry dueRepair(long nowNanos) {
+    return requests.due(isSubscribed() ? Long.MAX_VALUE : WAIT_NANOS, nowNanos);
   }
 
   @Override
   public void sendPiece(Priority priority, long nowNanos) {
-    var entry = requests.due(isSubscribed(), nowNanos);
-    if (entry != null) {
-      requests.pass(entry, send(0, entry, requests.next(), requests.until(), priority, nowNanos));
+    if (dueRepair(nowNanos) instanceof Entry entry) {
+      send(requests, entry, priority, nowNanos);
+    } else if (stripes.due(nowNanos) instanceof Entry entry) {
+      send(stripes.ranges(), entry, priority, nowNanos);
     } else if (outflow != null && outflow.due(nowNanos) instanceof Entry due) {
-      if (outflow.isBacklog(due)) egress.catchesUp(nowNanos);
+      // It is older than a moment's congestion would make it.
+      if (localLane.ageNanos(due) > 2 * RelayTiming.POLL_NANOS) egress.catchesUp(nowNanos);
       int tag = Piece.tagOf(outflow.id());
       outflow.pass(due, send(tag, due, outflow.next(), Offsets.END, priority, nowNanos));
     }
+  }
+
+  private void send(RequestedRanges ranges, Entry entry, Priority priority, long nowNanos) {
+    ranges.pass(entry, send(0, entry, ranges.next(), ranges.until(), priority, nowNanos));
   }
 
   @Override
   public long finishTurn(boolean linkIsReady, long nowNanos) {
     boolean isLoading = !requests.isEmpty() || (outflow != null && outflow.isLoading());
     long nextNanos = isLoading && linkIsReady ? nowNanos + RelayTiming.RETRY_NANOS : Long.MAX_VALUE;
-    if (!linkIsReady) requests.giveBackIfOverdue(nowNanos);
-    var served = requests.news();
-    if (served != null) codec.send(link, served, nowNanos);
+    if (linkIsReady) {
+      nextNanos = Math.min(nextNanos, stripes.dueAtNanos(nowNanos));
+    } else {
+      requests.giveBackIfOverdue(nowNanos);
+      stripes.giveBackIfOverdue(nowNanos);
+    }
+    if (requests.news() instanceof Served served) codec.send(link, served, nowNanos);
+    if (stripes.ranges().news() instanceof Served served) codec.send(link, served, nowNanos);
     if (outflow == null || !outflow.isWatched(nowNanos)) return nextNanos;
 
     var shedding = shedding(nowNanos);
@@ -249,8 +275,9 @@ final class Child implements LinkScheduler.Sender {
   }
 
   private void declareDemand(long nowNanos) {
-    boolean isUsed = isSubscribed() || nowNanos - requestedAtNanos < RelayTiming.LEASE_NANOS;
-    long wanted = isUsed ? rate.bytesPerSecond() : 0;
+    int sending = nowNanos - requestedAtNanos < RelayTiming.LEASE_NANOS ? Split.STRIPES : stripes.count();
+    if (outflow != null && isSubscribed()) sending = outflow.stripes();
+    long wanted = rate.bytesPerSecond() * sending / Split.STRIPES;
     link.addDemand(wanted - demand);
     demand = wanted;
   }

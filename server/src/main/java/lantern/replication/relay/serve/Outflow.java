@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import lantern.base.log.Entry;
 import lantern.base.log.LogId;
+import lantern.replication.plan.Split;
+import lantern.replication.relay.message.LeftAhead;
 import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.message.WanMessage.Order;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A parent's end of a subscription: a cursor in its log, which passes each byte once. */
 final class Outflow {
-  /** How far ahead a planned fence is set: time to tell the puller, and for it to tell another. */
+  /** How far ahead a planned fence is set, or a stripe left: time to tell the puller, and for it to tell another. */
   private static final long FENCE_NANOS = 5 * RelayTiming.SLOW_NANOS;
 
   private static final int SKIP_BYTES = 16 << 10;
@@ -36,6 +38,9 @@ final class Outflow {
   private long passedBytes;
   private long creditBytes;
   private boolean mayBeShed;
+  private int stripesToLeave;
+  private LeftAhead left = LeftAhead.NONE;
+  private long entriesAhead;
   private long skipRate;
   private long skipAtNanos;
   private long orderedAtNanos;
@@ -99,11 +104,13 @@ final class Outflow {
     creditBytes = order.creditBytes();
     skipRate = order.skipRate();
     mayBeShed = order.mayBeShed();
+    stripesToLeave = order.stop() == Stop.NO ? order.stripesToLeave() : 0;
+    left = left.and(order.left(), next);
+    entriesAhead = 1 + entriesPerSecond * FENCE_NANOS / 1_000_000_000;
     wasLeft = isOver();
     if (order.stop() == Stop.NOW || (order.stop() == Stop.SOON && !isAccepted())) end();
     if (order.stop() == Stop.SOON && fence == Offsets.END) {
-      long ahead = 1 + entriesPerSecond * FENCE_NANOS / 1_000_000_000;
-      fence = Offsets.startOf(Offsets.position(next) + ahead);
+      fence = Offsets.startOf(Offsets.position(next) + entriesAhead);
     }
     // The puller waits for entries that nobody may have any more.
     if (isAccepted() && order.mark().position() + 1 < localLane.lane().log().firstPosition()) {
@@ -120,6 +127,17 @@ final class Outflow {
 
   /** The entry at the cursor, if some of it may be sent now. */
   @Nullable Entry due(long nowNanos) {
+    var entry = atCursor(nowNanos);
+    for (; entry != null && left.has(entry.position()); entry = atCursor(nowNanos)) passRest(entry);
+    return entry;
+  }
+
+  /** How many of the lane's stripes it is to send. */
+  int stripes() {
+    return Split.STRIPES - Integer.bitCount(stripesToLeave);
+  }
+
+  private @Nullable Entry atCursor(long nowNanos) {
     if (!isLeased(nowNanos)) end();
     if (verdict == Verdict.PARKED && !isOver()) admit();
     long position = Offsets.position(next);
@@ -143,20 +161,6 @@ final class Outflow {
         && Offsets.position(next) <= localLane.position();
   }
 
-  /** Whether it has only just been committed here, as opposed to being part of a backlog. */
-  boolean isFresh(Entry entry) {
-    return ageNanos(entry) < RelayTiming.SLOW_NANOS;
-  }
-
-  /** Whether it is older than a moment's congestion would make it. */
-  boolean isBacklog(Entry entry) {
-    return ageNanos(entry) > 2 * RelayTiming.POLL_NANOS;
-  }
-
-  private long ageNanos(Entry entry) {
-    return MILLISECONDS.toNanos(localLane.lane().committed().clockMillis() - entry.clockMillis());
-  }
-
   void pass(Entry entry, int bytes) {
     passedBytes += bytes;
     next = Offsets.after(next, bytes, entry.sizeBytes());
@@ -169,16 +173,18 @@ final class Outflow {
 
   /** Leaves all that is due for another region to send. */
   void shed(long nowNanos) {
-    while (due(nowNanos) instanceof Entry entry) {
-      pass(entry, entry.sizeBytes() - Offsets.inEntry(next));
-    }
+    while (due(nowNanos) instanceof Entry entry) passRest(entry);
+  }
+
+  private void passRest(Entry entry) {
+    pass(entry, entry.sizeBytes() - Offsets.inEntry(next));
   }
 
   /** Leaves part of a backlog for other regions to send, and returns when it may leave more. */
   long skip(long nowNanos) {
     while (skipRate > 0
         && due(nowNanos) instanceof Entry entry
-        && ageNanos(entry) > RelayTiming.FAST_NANOS) {
+        && localLane.ageNanos(entry) > RelayTiming.FAST_NANOS) {
       if (nowNanos < skipAtNanos) return skipAtNanos;
       int bytes = Math.min(SKIP_BYTES, entry.sizeBytes() - Offsets.inEntry(next));
       skipAtNanos =
@@ -189,13 +195,16 @@ final class Outflow {
     return Long.MAX_VALUE;
   }
 
+  /** Call it only to send the result. */
   Progress progress(long beatNanos, Shedding shedding, long nowNanos) {
+    int leaving = isAccepted() ? stripesToLeave : 0;
+    left = left.and(LeftAhead.of(leaving, Offsets.position(next) + entriesAhead), next);
     var mark = Offsets.position(next) > localLane.position() ? localLane.mark() : passed;
     var point = mark == null ? null : localLane.timeline().through(mark.position());
     var watermark = mark == null || point == null ? null : new Watermark(mark, point.asOfNanos());
     long unfedNanos = localLane.unfedNanos(nowNanos);
     return new Progress(
-        id, verdict, next, fence, passedBytes, watermark, unfedNanos, beatNanos, shedding);
+        id, verdict, next, fence, passedBytes, watermark, unfedNanos, beatNanos, shedding, left);
   }
 
   /**

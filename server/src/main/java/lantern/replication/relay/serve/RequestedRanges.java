@@ -14,9 +14,6 @@ final class RequestedRanges {
   /** A request past this counts as served, and is made again. */
   private static final int MAX_RANGES = 16_384;
 
-  /** How long a region that is not the parent waits for an entry: one repair on a long link. */
-  private static final long WAIT_NANOS = 2 * RelayTiming.POLL_NANOS;
-
   private record Wanted(long number, long from, long until, long atNanos) {}
 
   private final EntryCursor entries;
@@ -32,6 +29,11 @@ final class RequestedRanges {
 
   boolean isEmpty() {
     return queue.isEmpty();
+  }
+
+  /** Whether the next byte wanted is in the log. */
+  boolean isLoading() {
+    return !queue.isEmpty() && !entries.isToCome(Offsets.position(next));
   }
 
   long next() {
@@ -59,7 +61,16 @@ final class RequestedRanges {
 
   /** The link has no room for them, so the puller is told that it may ask another region. */
   void giveBackIfOverdue(long nowNanos) {
-    if (!queue.isEmpty() && nowNanos - queue.getFirst().atNanos > RelayTiming.POLL_NANOS) clear();
+    if (isOverdue(nowNanos)) clear();
+  }
+
+  boolean isOverdue(long nowNanos) {
+    return !queue.isEmpty() && nowNanos - queue.getFirst().atNanos > RelayTiming.POLL_NANOS;
+  }
+
+  void giveBackFirst() {
+    queue.removeFirst();
+    next = 0;
   }
 
   void clear() {
@@ -70,9 +81,9 @@ final class RequestedRanges {
   /**
    * The entry that holds the next byte wanted.
    *
-   * @param isParent it waits for as long as it takes for entries that are yet to come
+   * @param patienceNanos how long a request may wait for entries that are yet to come
    */
-  @Nullable Entry due(boolean isParent, long nowNanos) {
+  @Nullable Entry due(long patienceNanos, long nowNanos) {
     for (; !queue.isEmpty(); queue.removeFirst(), next = 0) {
       next = Math.max(next, queue.getFirst().from);
       while (next < until() && entries.holds(Offsets.position(next))) {
@@ -80,7 +91,7 @@ final class RequestedRanges {
         if (entry == null || Offsets.inEntry(next) < entry.sizeBytes()) return entry;
         next = Offsets.roundUp(next);
       }
-      boolean waits = isParent || nowNanos - queue.getFirst().atNanos < WAIT_NANOS;
+      boolean waits = nowNanos - queue.getFirst().atNanos < patienceNanos;
       if (waits && next < until() && entries.isToCome(Offsets.position(next))) return null;
     }
     entries.release();

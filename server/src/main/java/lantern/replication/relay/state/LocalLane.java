@@ -213,4 +213,9 @@ public final class LocalLane {
   public long nextSubscriptionId() {
     return ++subscriptions;
   }
+
+  /** How much older than the newest entry here it is, by the lane's clock. */
+  public long ageNanos(Entry entry) {
+    return MILLISECONDS.toNanos(lane.committed().clockMillis() - entry.clockMillis());
+  }
 }
