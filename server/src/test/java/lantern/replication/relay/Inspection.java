@@ -40,6 +40,10 @@ public final class Inspection {
     return relay.routing().isPlanner();
   }
 
+  public static boolean isSplit(Relay relay, LaneId lane) {
+    return relay.routing().split(lane) != null;
+  }
+
   public static boolean isPuller(Relay relay, LaneId lane, long nowNanos) {
     return relay.lane(lane).status(nowNanos).claim() == LaneStatus.Claim.PULLER;
   }

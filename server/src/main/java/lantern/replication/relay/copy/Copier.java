@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Pulls a lane from a neighbour, and knows whether this replica is level with them. */
 public final class Copier {
-  private static final long WINDOW_BYTES = 1 << 20;
+  private static final long EIGHTH_WINDOW_BYTES = 1 << 20;
+
+  /** A sender may have to queue this much for each of a lane's keepers. */
+  private static final long MAX_WINDOW_BYTES = 4 << 20;
+
   private static final long STALL_NANOS = SECONDS.toNanos(3);
   private static final long SHUN_NANOS = SECONDS.toNanos(10);
   private static final long LEVEL_WITHIN_NANOS = SECONDS.toNanos(2);
@@ -70,7 +74,7 @@ public final class Copier {
     this.localLane = localLane;
     this.home = context.home();
     this.tree = new CopyTree(localLane);
-    this.windowBytes = context.reserve().fitInHeap(WINDOW_BYTES);
+    this.windowBytes = context.reserve().fitInHeap(Math.min(MAX_WINDOW_BYTES, localLane.weight() * EIGHTH_WINDOW_BYTES));
     this.targetAtNanos = nowNanos;
     this.reachedAsOfNanos = nowNanos - LEVEL_WITHIN_NANOS;
   }

@@ -148,7 +148,7 @@ public final class Duty {
   private boolean mayRelieve(Peer puller, long nowNanos) {
     var fitness = puller.status().fitness();
     if (fitness == Fitness.LEAVING && best.hasLasted(RELIEVE_LEAVER_NANOS, nowNanos)) return true;
-    return warm.hasLasted(WARM_UP_NANOS, nowNanos)
+    return warm.hasLasted(fitness == Fitness.SICK ? RELIEVE_UNFIT_NANOS : WARM_UP_NANOS, nowNanos)
         && best.hasLasted(fitness == Fitness.FIT ? relieveFitNanos : RELIEVE_UNFIT_NANOS, nowNanos);
   }
 

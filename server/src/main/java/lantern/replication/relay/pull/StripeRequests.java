@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import lantern.replication.plan.Routing;
 import lantern.replication.plan.Split;
 import lantern.replication.relay.message.Offsets;
@@ -26,6 +27,7 @@ final class StripeRequests {
   /** A stripe that goes back to the parent keeps its helper for what has been left already. */
   private final @Nullable RemoteSource[] helpers = new RemoteSource[Split.STRIPES];
 
+  private @Nullable ParentSubscription subscription;
   private int stripesToLeave;
   private boolean hasHelper;
 
@@ -53,6 +55,9 @@ final class StripeRequests {
     var split = routing.split(localLane.id());
     stripesToLeave = 0;
     if (split == null && !hasHelper) return;
+    var present = parent == null ? null : parent.subscription();
+    if (!Objects.equals(present, subscription)) frontier = Offsets.END;
+    subscription = present;
     // An empty lane may have to start again from its first entry, whatever is owed.
     List<RemoteSource> able =
         parent == null || localLane.position() == 0

@@ -65,7 +65,7 @@ final class Child implements LinkScheduler.Sender {
     this.rate = rate;
     this.codec = new WanCodec(localLane.id());
     this.pace = context.pace();
-    this.requests = new RequestedRanges(new EntryCursor(localLane.lane().log(), pace));
+    this.requests = new RequestedRanges(new EntryCursor(localLane, pace));
     this.stripes = new RequestedStripes(localLane, pace);
     this.session = link.peerSession();
     this.heardAtNanos = nowNanos;

@@ -5,19 +5,22 @@ import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.BacklogPace.PaceGate;
+import lantern.replication.relay.state.LocalLane;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the committed entries that a sender is cutting into pieces, and keeps them at hand. */
 final class EntryCursor {
-  private static final int READ_BYTES = 256 << 10;
+  private static final int EIGHTH_READ_BYTES = 256 << 10;
 
   private final LaneLog log;
+  private final int readBytes;
   private final PaceGate gate;
   private List<Entry> atHand = List.of();
   private long passedThrough;
 
-  EntryCursor(LaneLog log, BacklogPace pace) {
-    this.log = log;
+  EntryCursor(LocalLane lane, BacklogPace pace) {
+    this.log = lane.lane().log();
+    this.readBytes = lane.weight() * EIGHTH_READ_BYTES;
     this.gate = pace.new PaceGate();
   }
 
@@ -51,7 +54,7 @@ final class EntryCursor {
     atHand = log.recent(position).map(List::of).orElse(List.of());
     passedThrough = position - 1 + atHand.size();
     if (atHand.isEmpty()
-        && log.read(position, READ_BYTES) instanceof LaneLog.Read.Entries(var read)) atHand = read;
+        && log.read(position, readBytes) instanceof LaneLog.Read.Entries(var read)) atHand = read;
   }
 
   void release() {

@@ -52,7 +52,7 @@ final class Outflow {
   Outflow(Order first, LocalLane localLane, BacklogPace pace, long nowNanos) {
     this.id = first.subscription();
     this.localLane = localLane;
-    this.entries = new EntryCursor(localLane.lane().log(), pace);
+    this.entries = new EntryCursor(localLane, pace);
     this.askedAfter = first.mark();
     this.askedAtNanos = nowNanos;
     this.next = first.from();

@@ -21,7 +21,7 @@ final class RequestedStripes {
 
   RequestedStripes(LocalLane localLane, BacklogPace pace) {
     this.localLane = localLane;
-    this.ranges = new RequestedRanges(new EntryCursor(localLane.lane().log(), pace));
+    this.ranges = new RequestedRanges(new EntryCursor(localLane, pace));
   }
 
   RequestedRanges ranges() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
 import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneLog.Read;
@@ -30,6 +31,7 @@ public final class LocalLane {
 
   private final Lane lane;
   private final Region region;
+  private final int weight;
   private final LagHistory timeline = new LagHistory();
   private final UnappliedEntries unapplied;
   private long fedAtNanos;
@@ -37,15 +39,24 @@ public final class LocalLane {
   private long subscriptions;
   private LogId installed = Entry.NONE.logId();
 
-  public LocalLane(Lane lane, Region region, long nowNanos) {
+  /**
+   * @param homeLanes how many lanes its home has
+   */
+  public LocalLane(Lane lane, Region region, int homeLanes, long nowNanos) {
     this.lane = lane;
     this.region = region;
-    this.unapplied = new UnappliedEntries(lane);
+    this.weight = Topology.LANES_PER_HOME / homeLanes;
+    this.unapplied = new UnappliedEntries(lane, weight);
     this.fedAtNanos = nowNanos - HOURS.toNanos(1);
   }
 
   public Lane lane() {
     return lane;
+  }
+
+  /** How many eighths of its home it carries. Limits on bytes under way grow with this. */
+  public int weight() {
+    return weight;
   }
 
   public LaneId id() {

@@ -34,6 +34,7 @@ public final class PullWindow {
   /** The shares of a replica's pullers together, if each has its usual lanes. */
   private static final long BUDGET_BYTES = 64 << 20;
 
+  /** For each eighth of a home that the lane carries. */
   private static final long MIN_SHARE_BYTES = 2 << 20;
   private static final long MAX_SHARE_BYTES = 8 << 20;
 
@@ -47,11 +48,11 @@ public final class PullWindow {
   private final long fullShareBytes;
   private long loanBytes;
 
-  public PullWindow(RelayContext context) {
+  public PullWindow(RelayContext context, LocalLane lane) {
     var topology = context.topology();
-    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / foreignLanes(topology);
+    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / foreignEighths(topology);
     this.reserve = context.reserve();
-    this.fullShareBytes = Math.clamp(share, MIN_SHARE_BYTES, MAX_SHARE_BYTES);
+    this.fullShareBytes = lane.weight() * Math.clamp(share, MIN_SHARE_BYTES, MAX_SHARE_BYTES);
   }
 
   private long shareBytes() {
@@ -89,8 +90,8 @@ public final class PullWindow {
     borrow(0);
   }
 
-  private static long foreignLanes(Topology topology) {
-    return Math.max(1, topology.regions().size() - 1L) * topology.lanesPerHome();
+  private static long foreignEighths(Topology topology) {
+    return Math.max(1, topology.regions().size() - 1L) * Topology.LANES_PER_HOME;
   }
 
   private void borrow(long bytes) {

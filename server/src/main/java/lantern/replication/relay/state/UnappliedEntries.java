@@ -9,17 +9,19 @@ final class UnappliedEntries {
   /**
    * Enough to keep the index busy, and so little that it is still in memory when its turn comes.
    */
-  private static final long MAX_BYTES = 512 << 10;
+  private static final long EIGHTH_BYTES = 512 << 10;
 
   private record Stored(long position, int bytes) {}
 
   private final Lane lane;
   private final ArrayDeque<Stored> entries = new ArrayDeque<>();
+  private final long maxBytes;
   private long bytes;
   private long drops;
 
-  UnappliedEntries(Lane lane) {
+  UnappliedEntries(Lane lane, int weight) {
     this.lane = lane;
+    this.maxBytes = weight * EIGHTH_BYTES;
   }
 
   void add(Entry entry) {
@@ -30,7 +32,7 @@ final class UnappliedEntries {
 
   boolean areTooMany() {
     forgetApplied();
-    return bytes > MAX_BYTES;
+    return bytes > maxBytes;
   }
 
   /** A lane that cannot be applied here is still stored, since others may copy it from here. */

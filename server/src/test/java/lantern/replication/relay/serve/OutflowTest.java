@@ -65,6 +65,6 @@ class OutflowTest {
                 (_, method, _) -> method.getReturnType() == boolean.class ? false : 0L);
     var lane = new Lane(LANE, new MemoryLog(), atPositionZero);
     lane.adopt(FIRST);
-    return new LocalLane(lane, new Region(region), 0);
+    return new LocalLane(lane, new Region(region), 1, 0);
   }
 }
