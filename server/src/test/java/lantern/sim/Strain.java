@@ -40,7 +40,8 @@ public enum Strain {
 
   Map<String, Long> figures(long seed) {
     var p99 = play(seed, LANES);
-    System.out.printf("seed %d: %d ms, and later %d ms%n", seed, p99.firstMillis, p99.settledMillis);
+    System.out.printf(
+        "seed %d: %d ms, and later %d ms%n", seed, p99.firstMillis, p99.settledMillis);
     return Map.of("ms of p99 in the worst region", p99.firstMillis);
   }
 

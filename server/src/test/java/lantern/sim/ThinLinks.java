@@ -26,6 +26,8 @@ public final class ThinLinks {
         world,
         () -> {
           feeds.run(3).loadUnevenly(FEED);
+          var lane = world.topology.lanes(feeds.home).getFirst();
+          world.view(world.topicsOf(lane), world.in(regions - 1));
           var lifts = new ArrayList<Runnable>();
           for (int to = 2; to < regions; to++) {
             for (int from = 0; from < regions; from++) {

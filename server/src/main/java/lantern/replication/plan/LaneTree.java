@@ -3,7 +3,6 @@ package lantern.replication.plan;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.replication.plan.LaneFeed.LIVE_MILLIS;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -88,7 +87,8 @@ final class LaneTree {
     Arrays.setAll(
         nodes,
         region ->
-            new Node(topology.keeps(regions.get(region), lane.home()) ? home : region, parts, nowNanos));
+            new Node(
+                topology.keeps(regions.get(region), lane.home()) ? home : region, parts, nowNanos));
     this.demand = new LaneDemand(nowNanos);
     this.movedAtNanos = nowNanos - FORGIVE_NANOS;
   }
@@ -180,7 +180,8 @@ final class LaneTree {
   }
 
   /** The whole lane, or its parts if it is split or could leave a full link by degrees. */
-  List<TreeSearch.Lane> toSearch(double meanUrgency, boolean hasTurn, boolean maySplit, long nowNanos) {
+  List<TreeSearch.Lane> toSearch(
+      double meanUrgency, boolean hasTurn, boolean maySplit, long nowNanos) {
     boolean isSplit = isSplit();
     // On a thin lane, asking for stripes would take more room than it made.
     boolean isThick = demand.rate() > Outbound.CONTROL_RATE;
@@ -211,7 +212,8 @@ final class LaneTree {
   }
 
   /** A part's tree as it will be, and what each edge would cost. Moves under way are waited for. */
-  private TreeSearch.Lane toSearch(int part, double weight, boolean hasTurn, @Nullable Forest forest, long nowNanos) {
+  private TreeSearch.Lane toSearch(
+      int part, double weight, boolean hasTurn, @Nullable Forest forest, long nowNanos) {
     boolean mayMove = hasTurn && nodes[home].isKnown;
     for (var node : nodes) mayMove &= node.advised == node.reported || !node.isKnown;
     double[][] edgeMillis = new double[nodes.length][nodes.length];
@@ -264,7 +266,8 @@ final class LaneTree {
         node.sources[part] = trees[part][region];
         node.forgivenAtNanos[part] = Math.max(node.forgivenAtNanos[part], nowNanos) + FORGIVE_NANOS;
       }
-      if (Arrays.stream(node.sources).noneMatch(it -> it == node.advised)) node.advised = node.sources[0];
+      if (Arrays.stream(node.sources).noneMatch(it -> it == node.advised))
+        node.advised = node.sources[0];
     }
     movedAtNanos = nowNanos;
   }
@@ -272,7 +275,13 @@ final class LaneTree {
   Stream<Route> routes() {
     return IntStream.range(0, nodes.length)
         .filter(it -> isInTree(it) && (nodes[it].reported != home || nodes[it].advised != home))
-        .mapToObj(it -> new Route(lane, regions.get(it), regions.get(nodes[it].reported), regions.get(nodes[it].advised)));
+        .mapToObj(
+            it ->
+                new Route(
+                    lane,
+                    regions.get(it),
+                    regions.get(nodes[it].reported),
+                    regions.get(nodes[it].advised)));
   }
 
   Stream<Split> splits() {

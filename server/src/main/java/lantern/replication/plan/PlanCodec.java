@@ -196,11 +196,15 @@ final class PlanCodec {
       probes.removeIf(it -> !knows(it.from(), it.to()) || it.from().equals(it.to()));
       List<Split> splits = in.hasMore() ? in.list(this::split) : List.of();
       return new RoutePlan(
-          routes, bottlenecks, probes, splits.stream().filter(it -> it.isAmong(topology.regions())).toList());
+          routes,
+          bottlenecks,
+          probes,
+          splits.stream().filter(it -> it.isAmong(topology.regions())).toList());
     }
 
     private Split split() {
-      return new Split(lane(), region(), Stream.generate(this::region).limit(Split.STRIPES).toList());
+      return new Split(
+          lane(), region(), Stream.generate(this::region).limit(Split.STRIPES).toList());
     }
 
     private boolean knows(Region... regions) {

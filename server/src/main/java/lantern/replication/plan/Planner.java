@@ -11,7 +11,6 @@ import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.replication.plan.RoutePlan.Bottleneck;
-import lantern.replication.plan.RoutePlan.Route;
 import lantern.replication.plan.TreeSearch.Limit;
 import org.jspecify.annotations.Nullable;
 
@@ -83,12 +82,14 @@ final class Planner {
     boolean splits = maySplit && !isAnyEgressFull(nowNanos);
     var parts = parts(LaneDemand.meanUrgency(demands), splits, nowNanos);
     var better =
-        Arrays.asList(newSearch(nowNanos).improve(parts.stream().flatMap(List::stream).toList())).iterator();
+        Arrays.asList(newSearch(nowNanos).improve(parts.stream().flatMap(List::stream).toList()))
+            .iterator();
     for (int i = 0; i < trees.size(); i++) {
       var allowed = new ArrayList<int[]>();
       for (var part : parts.get(i)) {
         int[] tree = better.next();
-        allowed.add(mayMoveNow(part.tree(), tree, parts.get(i).size() > 1, nowNanos) ? tree : part.tree());
+        allowed.add(
+            mayMoveNow(part.tree(), tree, parts.get(i).size() > 1, nowNanos) ? tree : part.tree());
       }
       trees.get(i).advise(allowed, nowNanos);
     }
@@ -140,7 +141,8 @@ final class Planner {
   }
 
   /**
-   * Each lane, whole or in stripes. Among many regions the lanes take turns, so that a round stays short.
+   * Each lane, whole or in stripes. Among many regions the lanes take turns, so that a round stays
+   * short.
    */
   private List<List<TreeSearch.Lane>> parts(double meanUrgency, boolean maySplit, long nowNanos) {
     int turns =

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param routes all but those that come straight from the home and are to stay so
  * @param probes those that are under way
  */
-public record RoutePlan(List<Route> routes, List<Bottleneck> bottlenecks, List<LinkProbe> probes, List<Split> splits) {
+public record RoutePlan(
+    List<Route> routes, List<Bottleneck> bottlenecks, List<LinkProbe> probes, List<Split> splits) {
   static final RoutePlan NONE = new RoutePlan(List.of(), List.of(), List.of(), List.of());
 
   /**

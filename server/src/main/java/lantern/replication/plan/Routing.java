@@ -81,7 +81,13 @@ public final class Routing implements Endpoint, Wan.Listener {
   private long floodedAllAtNanos;
   private long toldAtNanos;
 
-  public Routing(ReplicaId self, Topology topology, Levels levels, Wan wan, Channel neighbours, long nowNanos) {
+  public Routing(
+      ReplicaId self,
+      Topology topology,
+      Levels levels,
+      Wan wan,
+      Channel neighbours,
+      long nowNanos) {
     this.self = self;
     this.region = topology.regionOf(self);
     this.topology = topology;
@@ -328,7 +334,9 @@ public final class Routing implements Endpoint, Wan.Listener {
     adopt(next, nowNanos);
     var probes = next.probes().stream().filter(it -> it.from().equals(region)).toList();
     prober.send(probes, to -> meter.freshestLink(to, nowNanos), nowNanos);
-    if (routes.equals(before) && splits.equals(splitBefore) && nowNanos - toldAtNanos < STALE_NANOS / 2) return;
+    if (routes.equals(before)
+        && splits.equals(splitBefore)
+        && nowNanos - toldAtNanos < STALE_NANOS / 2) return;
     toldAtNanos = nowNanos;
     var part =
         new RoutePlan(

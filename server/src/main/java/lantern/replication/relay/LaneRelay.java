@@ -91,7 +91,9 @@ final class LaneRelay implements Children.Host {
   LaneRelay(RelayContext context, Lane lane, RelayCounters tally, long nowNanos) {
     this.context = context;
     this.committedSettings = context.home().settingsIn(lane);
-    this.localLane = new LocalLane(lane, context.region(), context.topology().laneCounts().of(lane.id().home()), nowNanos);
+    this.localLane =
+        new LocalLane(
+            lane, context.region(), context.topology().laneCounts().of(lane.id().home()), nowNanos);
     this.copier = new Copier(context, localLane, nowNanos);
     this.candidacy = new Candidacy(context, localLane, copier, nowNanos);
     this.succession = new Succession(context, lane, candidacy, copier);

@@ -36,7 +36,11 @@ class PlanCodecFuzzTest {
           List.of(new Route(LANE, SYDNEY, LISBON, OREGON)),
           List.of(EGRESS, new Bottleneck(OREGON, SYDNEY, 7, 6, false)),
           List.of(new LinkProbe(-5, OREGON, SYDNEY, 4)),
- List.of(new Split(LANE, SYDNEY, List.of(LISBON, LISBON, LISBON, OREGON, OREGON, OREGON, OREGON, OREGON))));
+          List.of(
+              new Split(
+                  LANE,
+                  SYDNEY,
+                  List.of(LISBON, LISBON, LISBON, OREGON, OREGON, OREGON, OREGON, OREGON))));
   private static final LinkState STATE = new LinkState(SYDNEY, -5, SURVEY, List.of(OREGON), PLAN);
 
   static Stream<byte[]> samples() {
@@ -59,7 +63,11 @@ class PlanCodecFuzzTest {
     var survey = new Survey(Map.of(LISBON, FLOW), Map.of(), 4, SURVEY.probeMicros());
     var known =
         new LinkState(
-            SYDNEY, -5, survey, List.of(), new RoutePlan(List.of(), List.of(EGRESS), List.of(), List.of()));
+            SYDNEY,
+            -5,
+            survey,
+            List.of(),
+            new RoutePlan(List.of(), List.of(EGRESS), List.of(), List.of()));
     var smaller = new PlanCodec(topology(LISBON, SYDNEY));
     assertEquals(new PlanCodec.OfRegion(known), smaller.read(new WireReader(bytes)));
   }

@@ -58,7 +58,8 @@ class PlannerTest {
       surveys.put(region, new Survey(inflows, feeds, 0, Map.of()));
     }
     var egress = new RoutePlan.Bottleneck(HOME, null, 3 * RATE, 2 * RATE, false);
-    var planner = new Planner(topology, new RoutePlan(List.of(), List.of(egress), List.of(), List.of()), 0);
+    var planner =
+        new Planner(topology, new RoutePlan(List.of(), List.of(egress), List.of(), List.of()), 0);
 
     return planner.plan(surveys, true, MILLISECONDS.toNanos(250));
   }

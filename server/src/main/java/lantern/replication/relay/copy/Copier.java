@@ -74,7 +74,10 @@ public final class Copier {
     this.localLane = localLane;
     this.home = context.home();
     this.tree = new CopyTree(localLane);
-    this.windowBytes = context.reserve().fitInHeap(Math.min(MAX_WINDOW_BYTES, localLane.weight() * EIGHTH_WINDOW_BYTES));
+    this.windowBytes =
+        context
+            .reserve()
+            .fitInHeap(Math.min(MAX_WINDOW_BYTES, localLane.weight() * EIGHTH_WINDOW_BYTES));
     this.targetAtNanos = nowNanos;
     this.reachedAsOfNanos = nowNanos - LEVEL_WITHIN_NANOS;
   }

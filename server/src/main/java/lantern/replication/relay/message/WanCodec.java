@@ -105,7 +105,9 @@ public final class WanCodec {
               in.hasMore() && in.flag(),
               in.hasMore() ? in.below(1 << Split.STRIPES) : 0,
               leftAhead(in));
-      case REQUEST -> new Request(id(in), in.count(), ranges(in), in.hasMore() ? in.below(Split.STRIPES + 1) : 0);
+      case REQUEST ->
+          new Request(
+              id(in), in.count(), ranges(in), in.hasMore() ? in.below(Split.STRIPES + 1) : 0);
       case ADVERT ->
           new Advert(
               RelayCodec.optionalReplica(in),

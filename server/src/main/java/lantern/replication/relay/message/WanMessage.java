@@ -55,7 +55,13 @@ public sealed interface WanMessage {
       implements Upstream {
     /** For the whole lane. */
     public Order(
-        int subscription, LogId mark, long from, Stop stop, long creditBytes, long skipRate, boolean mayBeShed) {
+        int subscription,
+        LogId mark,
+        long from,
+        Stop stop,
+        long creditBytes,
+        long skipRate,
+        boolean mayBeShed) {
       this(subscription, mark, from, stop, creditBytes, skipRate, mayBeShed, 0, LeftAhead.NONE);
     }
   }

@@ -2,11 +2,9 @@ package lantern.replication.relay.pull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import lantern.base.cluster.Region;
 import lantern.replication.plan.Routing;
 import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.RelayTiming;
@@ -217,13 +215,17 @@ final class GapRequests {
     return advert != null && LocalLane.isFed(advert.unfedNanos()) && !parent.isFull();
   }
 
-  /** A little over this lane's part of the link's rate, so that the rate is pressed to rise, less what its stripes take. */
+  /**
+   * A little over this lane's part of the link's rate, so that the rate is pressed to rise, less
+   * what its stripes take.
+   */
   private static long laneShare(RemoteSource source) {
     var advert = source.advert();
     long own = advert == null ? 1 : Math.max(1, advert.rate());
     long demand = Math.max(source.link().peerDemand(), own);
     double share = Math.max(MIN_SHARE, (double) own / demand);
-    double rate = 1.1 * share * source.link().inbound().backlogRate(demand, source.link().roundTripNanos());
+    double rate =
+        1.1 * share * source.link().inbound().backlogRate(demand, source.link().roundTripNanos());
     return (long) Math.max(MIN_SHARE * rate, rate - (double) source.stripesRate());
   }
 

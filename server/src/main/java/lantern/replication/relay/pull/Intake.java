@@ -92,7 +92,8 @@ public final class Intake {
     this.tally = tally;
     this.admissions = new Admissions(context, localLane, tally, nowNanos);
     this.reassembly =
-        new Reassembly(localLane, tally, admissions, new PullWindow(context, localLane), context.pace());
+        new Reassembly(
+            localLane, tally, admissions, new PullWindow(context, localLane), context.pace());
     this.handoff = new Handoff(context, reassembly);
     this.takeover = new Takeover(context.neighbourhood());
     this.reunitedAtNanos = nowNanos;

@@ -120,16 +120,30 @@ final class ParentSubscription {
    * @param roomBytes how much more the puller could hold
    */
   @Nullable Order order(
-      LogId mark, long roomBytes, long skipRate, boolean mayBeShed, int stripesToLeave, long nowNanos) {
+      LogId mark,
+      long roomBytes,
+      long skipRate,
+      boolean mayBeShed,
+      int stripesToLeave,
+      long nowNanos) {
     if (roomBytes <= 0) movedAtNanos = nowNanos;
     var order =
-        new Order(id, mark, next, stop, Math.max(0, passedBytes + roomBytes), skipRate, mayBeShed, stripesToLeave, left);
+        new Order(
+            id,
+            mark,
+            next,
+            stop,
+            Math.max(0, passedBytes + roomBytes),
+            skipRate,
+            mayBeShed,
+            stripesToLeave,
+            left);
     boolean isNews =
         sent == null
             || sent.stop() != stop
             || (sent.skipRate() == 0) != (skipRate == 0)
             || sent.mayBeShed() != mayBeShed
- || sent.stripesToLeave() != stripesToLeave;
+            || sent.stripesToLeave() != stripesToLeave;
     boolean needsCredit =
         sent != null && roomBytes > 0 && order.creditBytes() - sent.creditBytes() > roomBytes / 8;
     if (!isNews && !needsCredit && nowNanos < orderAtNanos) return null;

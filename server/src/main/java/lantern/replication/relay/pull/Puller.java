@@ -415,7 +415,12 @@ public final class Puller {
     long skipRate = repairs.skipRate(source, nowNanos);
     var order =
         subscription.order(
-            localLane.mark(), roomBytes, skipRate, repairs.mayBeShed(source), stripes.stripesToLeave(), nowNanos);
+            localLane.mark(),
+            roomBytes,
+            skipRate,
+            repairs.mayBeShed(source),
+            stripes.stripesToLeave(),
+            nowNanos);
     if (order != null) codec.send(source.link(), order, nowNanos);
     if (order != null && !sources.isHeard(source, nowNanos))
       subscription.repeatOrder(nowNanos + RelayTiming.SLOW_NANOS);

@@ -1,7 +1,5 @@
 package lantern.replication.relay.pull;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.Region;
@@ -15,7 +13,6 @@ import lantern.replication.relay.message.WanCodec;
 import lantern.replication.relay.message.WanMessage;
 import lantern.replication.relay.message.WanMessage.Advert;
 import lantern.replication.relay.message.WanMessage.Head;
-import lantern.replication.relay.message.WanMessage.Request;
 import lantern.replication.relay.message.WanMessage.Served;
 import lantern.replication.wan.RateGrant;
 import lantern.replication.wan.WanLink;

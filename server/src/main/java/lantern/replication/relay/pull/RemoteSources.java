@@ -208,9 +208,7 @@ final class RemoteSources {
       var advert = offer(source, nowNanos);
       if (advert == null || !advert.epoch().equals(epoch)) continue;
       var other = helpers.get(source.region());
-      if (other == null
-          || source.equals(parent)
-          || (!other.equals(parent) && isAvoided(other)))
+      if (other == null || source.equals(parent) || (!other.equals(parent) && isAvoided(other)))
         helpers.put(source.region(), source);
     }
     return new ArrayList<>(helpers.values());

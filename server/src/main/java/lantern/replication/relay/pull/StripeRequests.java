@@ -32,8 +32,8 @@ final class StripeRequests {
   private boolean hasHelper;
 
   /**
-   * Only what is left past here is asked for ahead. A new stripe's first entries would come too late
-   * and in one burst, so they go as repairs.
+   * Only what is left past here is asked for ahead. A new stripe's first entries would come too
+   * late and in one burst, so they go as repairs.
    */
   private long frontier = Offsets.END;
 

@@ -97,7 +97,9 @@ final class Child implements LinkScheduler.Sender {
 
   @Override
   public boolean isActive(long nowNanos) {
-    return !requests.isEmpty() || !stripes.ranges().isEmpty() || (outflow != null && outflow.isWatched(nowNanos));
+    return !requests.isEmpty()
+        || !stripes.ranges().isEmpty()
+        || (outflow != null && outflow.isWatched(nowNanos));
   }
 
   /**
@@ -275,7 +277,8 @@ final class Child implements LinkScheduler.Sender {
   }
 
   private void declareDemand(long nowNanos) {
-    int sending = nowNanos - requestedAtNanos < RelayTiming.LEASE_NANOS ? Split.STRIPES : stripes.count();
+    int sending =
+        nowNanos - requestedAtNanos < RelayTiming.LEASE_NANOS ? Split.STRIPES : stripes.count();
     if (outflow != null && isSubscribed()) sending = outflow.stripes();
     long wanted = rate.bytesPerSecond() * sending / Split.STRIPES;
     link.addDemand(wanted - demand);

@@ -53,8 +53,8 @@ final class EntryCursor {
   private void load(long position) {
     atHand = log.recent(position).map(List::of).orElse(List.of());
     passedThrough = position - 1 + atHand.size();
-    if (atHand.isEmpty()
-        && log.read(position, readBytes) instanceof LaneLog.Read.Entries(var read)) atHand = read;
+    if (atHand.isEmpty() && log.read(position, readBytes) instanceof LaneLog.Read.Entries(var read))
+      atHand = read;
   }
 
   void release() {

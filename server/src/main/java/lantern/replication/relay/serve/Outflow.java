@@ -1,7 +1,5 @@
 package lantern.replication.relay.serve;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import lantern.base.log.Entry;
 import lantern.base.log.LogId;
 import lantern.replication.plan.Split;
@@ -20,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A parent's end of a subscription: a cursor in its log, which passes each byte once. */
 final class Outflow {
-  /** How far ahead a planned fence is set, or a stripe left: time to tell the puller, and for it to tell another. */
+  /**
+   * How far ahead a planned fence is set, or a stripe left: time to tell the puller, and for it to
+   * tell another.
+   */
   private static final long FENCE_NANOS = 5 * RelayTiming.SLOW_NANOS;
 
   private static final int SKIP_BYTES = 16 << 10;

@@ -36,6 +36,7 @@ public final class PullWindow {
 
   /** For each eighth of a home that the lane carries. */
   private static final long MIN_SHARE_BYTES = 2 << 20;
+
   private static final long MAX_SHARE_BYTES = 8 << 20;
 
   /** One in flight, one behind a hole that is being repaired, and one to catch up with. */
@@ -50,7 +51,8 @@ public final class PullWindow {
 
   public PullWindow(RelayContext context, LocalLane lane) {
     var topology = context.topology();
-    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / foreignEighths(topology);
+    long share =
+        BUDGET_BYTES * topology.replicas(context.region()).size() / foreignEighths(topology);
     this.reserve = context.reserve();
     this.fullShareBytes = lane.weight() * Math.clamp(share, MIN_SHARE_BYTES, MAX_SHARE_BYTES);
   }

@@ -33,7 +33,8 @@ class WanCodecTest {
       List.of(
           new WanMessage.Report(7, true, List.of(), false),
           new WanMessage.Order(7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, false),
-          new WanMessage.Request(5, 6, List.of(new Range(10, 20), new Range(1L << 40, 1L << 41)), 0),
+          new WanMessage.Request(
+              5, 6, List.of(new Range(10, 20), new Range(1L << 40, 1L << 41)), 0),
           new WanMessage.Advert(
               ID,
               true,
@@ -58,9 +59,19 @@ class WanCodecTest {
               new WanMessage.Watermark(MARK, -4),
               5,
               6,
-              WanMessage.Shedding.NOBODY, LeftAhead.NONE),
+              WanMessage.Shedding.NOBODY,
+              LeftAhead.NONE),
           new WanMessage.Progress(
-              7, Verdict.PARKED, 1, Offsets.END, 3, null, 5, 6, WanMessage.Shedding.NOBODY, LeftAhead.NONE),
+              7,
+              Verdict.PARKED,
+              1,
+              Offsets.END,
+              3,
+              null,
+              5,
+              6,
+              WanMessage.Shedding.NOBODY,
+              LeftAhead.NONE),
           new WanMessage.Served(5, 6));
 
   @Test
@@ -132,7 +143,9 @@ class WanCodecTest {
   void whatIsSaidOfSheddingAndStandInsFollowsAllThatAnOlderPeerReads() {
     var shed = WanMessage.Shedding.THIS_PULLER;
     var order = new WanMessage.Order(7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, true);
-    var progress = new WanMessage.Progress(7, Verdict.PARKED, 1, Offsets.END, 3, null, 5, 6, shed, LeftAhead.NONE);
+    var progress =
+        new WanMessage.Progress(
+            7, Verdict.PARKED, 1, Offsets.END, 3, null, 5, 6, shed, LeftAhead.NONE);
     var report = new WanMessage.Report(7, true, List.of(), true);
     for (var message : List.of(order, progress, report)) {
       byte[] bytes = CODEC.write(message);
@@ -150,7 +163,8 @@ class WanCodecTest {
     var older = MESSAGES.stream().map(CODEC::write).toList();
     for (var message :
         List.of(
-            new WanMessage.Order(7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, false, 1, left),
+            new WanMessage.Order(
+                7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, false, 1, left),
             new WanMessage.Progress(7, Verdict.PARKED, 1, Offsets.END, 3, null, 5, 6, nobody, left),
             new WanMessage.Request(5, 6, ranges, 2))) {
       byte[] bytes = CODEC.write(message);

@@ -48,7 +48,8 @@ class ChildTest {
                 new Class<?>[] {LaneIndex.class},
                 (_, method, _) -> method.getReturnType() == boolean.class ? false : 0L);
     var lane =
-        new LocalLane(new Lane(new LaneId(LISBON, 0), new MemoryLog(), atPositionZero), LISBON, 1, 0);
+        new LocalLane(
+            new Lane(new LaneId(LISBON, 0), new MemoryLog(), atPositionZero), LISBON, 1, 0);
     var pace = new BacklogPace(0);
     var context =
         new RelayContext(

@@ -1,5 +1,6 @@
 package lantern.replication.relay.serve;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,7 +11,9 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneIndex;
 import lantern.base.log.MemoryLog;
+import lantern.replication.plan.Split;
 import lantern.replication.relay.Pair;
+import lantern.replication.relay.message.LeftAhead;
 import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.WanMessage.Order;
 import lantern.replication.relay.message.WanMessage.Stop;
@@ -41,6 +44,21 @@ class OutflowTest {
   @Test
   void theHomeAcceptsBeforeItHasTheNextEntry() {
     assertTrue(accepts(subscribe(sydney, holdingTheFirstEntry("lisbon"))));
+  }
+
+  /** Another region has been asked for the second entry. */
+  @Test
+  void aParentThatHasRestartedKeepsThePromiseOfItsFormerProcess() {
+    var lisbon = holdingTheFirstEntry("lisbon");
+    var second = Pair.after(FIRST, 10);
+    lisbon.lane().adopt(second);
+    lisbon.lane().adopt(Pair.after(second, 10));
+    var left = LeftAhead.of(1 << Split.stripeOf(2), 9);
+    var order = new Order(1, sydney.mark(), Offsets.startOf(2), Stop.NO, 999, 0, false, 0, left);
+    var outflow = new Outflow(order, lisbon, new BacklogPace(0), 0);
+    outflow.obey(order, 0, 0);
+
+    assertEquals(3, outflow.due(0).position());
   }
 
   private static Outflow subscribe(LocalLane child, LocalLane parent) {
