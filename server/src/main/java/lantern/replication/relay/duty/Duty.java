@@ -148,7 +148,9 @@ public final class Duty {
   private boolean mayRelieve(Peer puller, long nowNanos) {
     var fitness = puller.status().fitness();
     if (fitness == Fitness.LEAVING && best.hasLasted(RELIEVE_LEAVER_NANOS, nowNanos)) return true;
-    return warm.hasLasted(fitness == Fitness.SICK ? RELIEVE_UNFIT_NANOS : WARM_UP_NANOS, nowNanos)
+    // The standby may have fallen sick with the puller. But a refill is too costly to risk.
+    boolean isUrgent = fitness == Fitness.SICK && !puller.status().isRefilling();
+    return warm.hasLasted(isUrgent ? RELIEVE_UNFIT_NANOS : WARM_UP_NANOS, nowNanos)
         && best.hasLasted(fitness == Fitness.FIT ? relieveFitNanos : RELIEVE_UNFIT_NANOS, nowNanos);
   }
 
