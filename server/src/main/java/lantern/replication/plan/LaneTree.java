@@ -183,9 +183,7 @@ final class LaneTree {
   List<TreeSearch.Lane> toSearch(
       double meanUrgency, boolean hasTurn, boolean maySplit, long nowNanos) {
     boolean isSplit = isSplit();
-    // On a thin lane, asking for stripes would take more room than it made.
-    boolean isThick = demand.rate() > Outbound.CONTROL_RATE;
-    int count = isSplit || (maySplit && isThick && usesFullLink(nowNanos)) ? parts : 1;
+    int count = isSplit || (maySplit && couldKeepAFullLink(nowNanos)) ? parts : 1;
     var forest = isSplit ? new Forest(trees()) : null;
     double weight = demand.weight(meanUrgency) / count;
     return IntStream.range(0, count)
@@ -197,10 +195,14 @@ final class LaneTree {
     return Arrays.stream(nodes).anyMatch(Node::isSplit);
   }
 
-  private boolean usesFullLink(long nowNanos) {
+  /** Stripes are not worth their messages on a thin lane or link, or for a sliver of the lane. */
+  private boolean couldKeepAFullLink(long nowNanos) {
+    if (demand.rate() < Outbound.CONTROL_RATE) return false;
+    double leastRate = Math.max(Outbound.CONTROL_RATE, demand.rate() / 4);
     return IntStream.range(0, nodes.length)
         .filter(to -> nodes[to].advised != to)
-        .anyMatch(to -> outbound.get(nodes[to].advised).link(to).capacity.isFull(nowNanos));
+        .mapToObj(to -> outbound.get(nodes[to].advised).link(to).capacity)
+        .anyMatch(link -> link.isFull(nowNanos) && link.rate() > leastRate);
   }
 
   private int[] tree(int part) {
