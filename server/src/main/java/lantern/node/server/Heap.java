@@ -1,5 +1,8 @@
 package lantern.node.server;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import lantern.base.config.HeapPlan;
@@ -25,6 +28,8 @@ public final class Heap {
   /** No collection can begin while a piece is being zeroed. With its header it fills 4 regions. */
   private static final int PIECE_BYTES = (16 << 20) - 64;
 
+  private static final String LEAST_FREE = "MinHeapFreeRatio";
+
   private Heap() {}
 
   /** The core is pure, and the plan reads the machine, so the core is given plain numbers. */
@@ -37,8 +42,22 @@ public final class Heap {
   }
 
   static void growInBackground(int replicasInCluster) {
-    long bytes = bytesToTouch(replicasInCluster, HeapPlan.ofThisReplica().heapBytes());
+    long maxHeapBytes = HeapPlan.ofThisReplica().heapBytes();
+    long bytes = bytesToTouch(replicasInCluster, maxHeapBytes);
     if (bytes > 0) Thread.ofPlatform().name("heap").daemon().start(() -> touch(bytes));
+    else if (maxHeapBytes > SMALL_BYTES) growWithUse();
+  }
+
+  /**
+   * By default G1 lets what is live fill so much of a small heap that it marks it every few
+   * seconds. That takes a core from delivery each time. See journal/the-port-and-its-floor.md. An
+   * operator's own bounds on free space are kept.
+   */
+  private static void growWithUse() {
+    var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    if (options.getVMOption(LEAST_FREE).getOrigin() == VMOption.Origin.DEFAULT
+        && options.getVMOption("MaxHeapFreeRatio").getValue().equals("100"))
+      options.setVMOption(LEAST_FREE, "65");
   }
 
   static long bytesToTouch(int replicasInCluster, long maxHeapBytes) {
