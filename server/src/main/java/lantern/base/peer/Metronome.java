@@ -59,8 +59,8 @@ public final class Metronome {
     return dueAtNanos;
   }
 
-  /** By then the stage before this one has had its part of the next beat. */
-  public long offbeatAtNanos() {
-    return dueAtNanos + beatNanos / 2;
+  /** By then the stage before this one has had its part of the beat that begins at that time. */
+  public long offbeatOf(long startNanos) {
+    return startNanos + beatNanos / 2;
   }
 }

@@ -93,7 +93,9 @@ final class CommonLag {
 
   /** Of any home. */
   long mostNanos() {
-    return homes.stream().mapToLong(this::nanos).max().orElse(0);
+    long most = 0;
+    for (long nanos : commonNanos) most = Math.max(most, Math.max(ownStallNanos, nanos));
+    return most;
   }
 
   /** Whether a spare has no home late just now, whatever the others have shown. */

@@ -126,11 +126,12 @@ final class Contact {
    * replica has been running for longer, and would outweigh any news of the other homes.
    */
   long leadNanos(Contact other, ToLongFunction<Region> otherLagNanos, long nowNanos) {
-    var known = share.homes().stream().filter(status.homes()::containsKey).toList();
-    var heard = known.stream().filter(home -> hears(home) || other.hears(home)).toList();
+    boolean isAnyHeard = false;
+    for (var home : share.homes()) isAnyHeard |= knows(home) && (hears(home) || other.hears(home));
     long ours = 0;
     long theirs = 0;
-    for (var home : heard.isEmpty() ? known : heard) {
+    for (var home : share.homes()) {
+      if (!knows(home) || (isAnyHeard && !hears(home) && !other.hears(home))) continue;
       long lead = otherLagNanos.applyAsLong(home) - lagNanos(home, nowNanos);
       ours = Math.max(ours, lead);
       theirs = Math.max(theirs, -lead);
@@ -140,6 +141,10 @@ final class Contact {
 
   boolean hasYetToHearAHomeOf(Contact other) {
     return share.homes().stream().anyMatch(home -> other.hasHeard(home) && !hasHeard(home));
+  }
+
+  private boolean knows(Region home) {
+    return status.homes().containsKey(home);
   }
 
   private boolean hasHeard(Region home) {

@@ -173,14 +173,15 @@ public final class SliceService implements Endpoint {
     if (reports) rotation.forEach(Slicer::mark);
     long waitNanos = inbox.drain(nowNanos);
     if (reports || isCatchingUp || !hasNews.get() || beat.isDue(nowNanos)) pass(nowNanos);
-    else waitNanos = Math.min(waitNanos, beat.offbeatAtNanos() - nowNanos);
+    else waitNanos = Math.min(waitNanos, beat.offbeatOf(beat.dueAtNanos()) - nowNanos);
     if (isCatchingUp) waitNanos = 0;
     if (reports) report(nowNanos);
     for (var gateway : gateways.values()) {
       if (gateway.work(Math.ceilDiv(CHORES_PER_TURN, gateways.size()), nowNanos)) waitNanos = 0;
       if (gateway.flush(nowNanos)) waitNanos = Math.min(waitNanos, CLEAR_LINK_NANOS);
     }
-    return nowNanos + Math.min(waitNanos, reportAtNanos - nowNanos);
+    // A report goes with its beat's slices, if there are any, and so needs no write of its own.
+    return nowNanos + Math.min(waitNanos, beat.offbeatOf(reportAtNanos) - nowNanos);
   }
 
   /** Sends slices. News costs a write to each consumer, so it goes once a beat. */
