@@ -48,8 +48,6 @@ Each source sends slices on its own beat. So three sources woke the taker's thre
 
 Copies of other homes' lanes needed no change. They are synced only as a segment of 8 MiB is sealed. The 200 fsyncs a second were all the write-ahead log's, at most one for each batch of the replica's own home, so they fall with its lanes.
 
-CHURN
-
 ## What failed
 
 | Idea | Result |

@@ -25,7 +25,7 @@ final class DigestTable implements AutoCloseable {
   static final int MAX_ENTRY_BYTES = 44;
 
   private static final long SLOT_BYTES = SLOT_WORDS * Long.BYTES;
-  private static final int CACHE_LINE_BYTES = 64;
+  private static final long CACHE_LINE_BYTES = 64;
 
   /** The search for a new digest passes about seven slots. */
   private static final int TOUCHED_LINES = 4;
