@@ -9,7 +9,7 @@ import { spec } from 'node:test/reporters';
 const LONGEST = `held-bytes outbox-mistakes outbox outbox-migrations restores guides load-generator
   rollout support-doubts outbox-clocks forming outbox-owners install outbox-lag console seals
   residency outbox-moves outbox-strangers keeping outbox-deletions browser random-restores
-  outbox-recipe revoking cluster api stale-snapshots outbox-rights`.split(/\s+/);
+  outbox-recipe change-log revoking cluster api stale-snapshots outbox-rights`.split(/\s+/);
 
 const rank = (file: string) =>
   LONGEST.indexOf(basename(file, '.test.ts')) + 1 || LONGEST.length + 1;

@@ -198,17 +198,19 @@ final class HomePublisher {
     }
 
     boolean needsReset() {
-      return row.isFenced()
-          || code.equals("wrong_seq")
-          || code.equals(OTHER_OWNER)
-          || (BAD_DATA.contains(code) && !row.isReset());
+      return row.isFenced() || code.equals("wrong_seq") || code.equals(OTHER_OWNER) || hasBadData();
+    }
+
+    boolean hasBadData() {
+      return BAD_DATA.contains(code) && !row.isReset();
     }
 
     Request reset() {
       var cause = row.isFenced() || row.seq() == 0 ? null : "row " + row.seq() + " met " + message;
       if (row.seq() < 0 && row.seq() > Row.LEFT) cause = "it changed with no event";
       long used = Math.max(head, row.numberToPass());
-      return new Request(row.topic(), row.withoutData(), Math.max(used, row.generation()), cause);
+      return new Request(
+          row.topic(), row.withoutData(), hasBadData(), Math.max(used, row.generation()), cause);
     }
   }
 }

@@ -17,13 +17,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves boards' numbers past Lantern's, and leaves a reset as their only row. That takes a board's
- * lock, which the application may hold for long, so it has a thread of its own, and it never waits
- * for one board while it holds another.
+ * Moves boards' numbers past Lantern's, and leaves a reset as their first row. Their waiting edits
+ * follow it under new numbers: a page's next snapshot holds them, but a feed needs each. That takes
+ * a board's lock, which the application may hold for long, so it has a thread of its own, and it
+ * never waits for one board while it holds another.
  */
 final class Resets {
   private static final System.Logger LOG = System.getLogger(Resets.class.getName());
   private static final int BATCH_MAX_BOARDS = 500;
+
+  /** The reset alone stands for a board's older edits. This bounds how long its lock is held. */
+  private static final int MAX_KEPT_EDITS = 1_000;
+
   private static final Duration REST = Duration.ofSeconds(5);
 
   /** Holds off edits. A board that does not exist counts as locked. */
@@ -47,6 +52,41 @@ final class Resets {
       from unnest(?, ?) with ordinality given (topic, head, place) order by place"""
           .formatted(Row.LEFT, Row.MAX_TO_PASS);
 
+  /** Each board's own number, and how many of its rows may be edits to keep. */
+  private static final String WAITING =
+      """
+      select coalesce(board_seq, 0), (select count(*) from (
+        select from outbox where topic = given.topic and seq between 1 and board_seq limit %d) edits)
+      from unnest(?) with ordinality given (topic, place),
+        lateral (select (select seq from boards where topic = given.topic) as board_seq) board
+      order by place"""
+          .formatted(MAX_KEPT_EDITS);
+
+  /**
+   * The last edit takes the board's number, and the reset the one before the first. All are above
+   * any number that Lantern or a snapshot has had, even if a trigger has changed the board's.
+   */
+  private static final String RENUMBER =
+      """
+      with waited as (delete from outbox where topic = any (?) returning topic, seq, data),
+      moved as (
+        select topic, old_seq, greatest(old_seq, head) as used,
+          (select seq from boards where topic = given.topic) as new_seq
+        from unnest(?, ?, ?) given (topic, old_seq, head)),
+      edits as (
+        select * from (
+          select moved.topic, data, used,
+            new_seq + 1 - row_number() over (partition by moved.topic order by seq desc) as seq
+          from waited join moved on waited.topic = moved.topic
+          where seq between 1 and old_seq and case when pg_column_size(data) < 1e6
+            then octet_length(data::text) <= 262144 and data::text <> '{"lantern": "reset"}' end) numbered
+        where seq > used + 1),
+      kept as (insert into outbox (topic, seq, data) select topic, seq, data from edits)
+      insert into outbox (topic, seq, data)
+      select topic, coalesce(first_edit - 1, new_seq), '{"lantern": "reset"}'
+      from moved left join (select topic, min(seq) as first_edit from edits group by 1) firsts using (topic)
+      where new_seq is not null on conflict do nothing""";
+
   private static final String UNMOVED =
       """
       select 'a trigger keeps its seq from moving past ' || given.head || ', or it was just made'
@@ -55,10 +95,13 @@ final class Resets {
 
   /**
    * @param stuck the row that cannot be published. If it has gone, another relay has dealt with it
+   * @param isBad the row's data is at fault, so it is not kept
    * @param head the number to move past
    * @param cause for the log, unless this is routine
    */
-  record Request(String topic, Row stuck, long head, @Nullable String cause) {}
+  record Request(String topic, Row stuck, boolean isBad, long head, @Nullable String cause) {}
+
+  private record Waiting(long boardSeq, long edits) {}
 
   private record Refused(Request request, long dueNanos) {}
 
@@ -158,7 +201,8 @@ final class Resets {
         sql -> {
           Schema.incarnation(sql);
           locked.addAll(among(batch, sql.texts(lock, textArray(batch, Request::topic))));
-          var stuck = Rows.delete(sql, locked.stream().map(Request::stuck).toList());
+          var stuck = Rows.lock(sql, locked.stream().map(Request::stuck).toList());
+          Rows.delete(sql, locked.stream().filter(Request::isBad).map(Request::stuck).toList());
           try {
             reset(sql, among(batch, stuck));
           } catch (SQLException e) {
@@ -181,25 +225,22 @@ final class Resets {
         sql.query(
             HEADS, row -> row.getLong(1), Row.GONE, topics, numberArray(batch, Request::head));
     var numbers = numberArray(heads, Long::longValue);
+    var waiting = sql.query(WAITING, row -> new Waiting(row.getLong(1), row.getLong(2)), topics);
     var moved =
         sql.texts(
             """
-        update boards set seq = greatest(seq, given.head) + 1
-        from unnest(?, ?) given (topic, head) where boards.topic = given.topic and boards.topic = any (?)
+        update boards set seq = greatest(seq, given.head) + 1 + given.edits
+        from unnest(?, ?, ?) given (topic, head, edits)
+        where boards.topic = given.topic and boards.topic = any (?)
         returning boards.topic""",
             topics,
             numbers,
+            numberArray(waiting, Waiting::edits),
             topics);
     // The application's triggers may have changed those rows again, which must not ask for another.
     sql.execute("set constraints all immediate");
     sql.refuseAny(UNMOVED, topics, numbers);
-    sql.execute("delete from outbox where topic = any (?)", topics);
-    sql.execute(
-        """
-        insert into outbox (topic, seq, data)
-        select topic, seq, '{"lantern": "reset"}' from boards where topic = any (?)
-        on conflict do nothing""",
-        topics);
+    sql.execute(RENUMBER, topics, topics, numberArray(waiting, Waiting::boardSeq), numbers);
     // Nothing holds a deleted board, so it may have been made again since the update.
     sql.execute(
         """

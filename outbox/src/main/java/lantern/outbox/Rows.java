@@ -123,22 +123,37 @@ final class Rows {
     }
   }
 
+  /** Returns the topics of the rows that it found, and now holds. */
+  static List<String> lock(Sql sql, Collection<Row> rows) throws SQLException {
+    return onFound(sql, rows, "select topic from found");
+  }
+
+  static void delete(Sql sql, Collection<Row> rows) throws SQLException {
+    onFound(
+        sql,
+        rows,
+        """
+        delete from outbox where ctid = any (array(select place from found))
+          and ((tableoid, ctid::text) in (select part, place::text from found)) is true
+        returning topic""");
+  }
+
   /**
-   * Returns the topics of the rows that it deleted. It leaves those that another relay is deleting,
-   * so that relays never wait for each other. No plan for this can scan the table.
+   * It leaves the rows that another relay holds, so that relays never wait for each other. No plan
+   * for this can scan the table.
    */
-  static List<String> delete(Sql sql, Collection<Row> rows) throws SQLException {
+  private static List<String> onFound(Sql sql, Collection<Row> rows, String statement)
+      throws SQLException {
     if (rows.isEmpty()) return List.of();
     return sql.texts(
         """
         with found as (
           select one.* from unnest(?, ?, ?) given (topic, seq, written_by), lateral (
-            select tableoid as part, ctid as place from outbox
+            select topic, tableoid as part, ctid as place from outbox
             where topic = given.topic and seq = given.seq and xmin = given.written_by::xid
             for update skip locked) one)
-        delete from outbox where ctid = any (array(select place from found))
-          and ((tableoid, ctid::text) in (select part, place::text from found)) is true
-        returning topic""",
+        """
+            + statement,
         textArray(rows, Row::topic),
         numberArray(rows, Row::seq),
         textArray(rows, Row::xmin));
