@@ -37,6 +37,7 @@ public final class Topic {
   private final Region home;
   private final long digestHigh;
   private final long digestLow;
+  private final boolean isPart;
 
   /** Made when first asked for. Threads may race for it, and do no harm. */
   private @Nullable String project;
@@ -50,8 +51,8 @@ public final class Topic {
     var digest = Sha256.of(utf8);
     this.digestHigh = digest.getLong();
     long low = digest.getLong();
-    this.digestLow =
-        partNumber == NO_PART ? low : (low & ~PART_BITS) | ((long) partNumber << Integer.SIZE);
+    this.isPart = partNumber != NO_PART;
+    this.digestLow = isPart ? (low & ~PART_BITS) | ((long) partNumber << Integer.SIZE) : low;
   }
 
   private Topic(Topic owned) {
@@ -59,6 +60,7 @@ public final class Topic {
     this.home = owned.home;
     this.digestHigh = ~owned.digestHigh;
     this.digestLow = owned.digestLow;
+    this.isPart = false;
   }
 
   /** Stands in tables for this topic's owner. It is in the same lane, and no name leads to it. */
@@ -93,9 +95,9 @@ public final class Topic {
     return new Topic(name, name.getBytes(UTF_8), number);
   }
 
-  /** Whether it is a part of a {@link Feed}. No other name has a star. */
+  /** Whether it is a part of a {@link Feed}. */
   public boolean isPart() {
-    return name.charAt(name.length() - 3) == '*';
+    return isPart;
   }
 
   /** One of the server's own, under a home or a project. Empty if the name would be too long. */

@@ -49,6 +49,7 @@ final class Labeller {
 
   private final LaneIndex index;
   private final Map<String, @Nullable Part[]> byPrefix = new LinkedHashMap<>();
+  private final @Nullable Part[] marks = new Part[Feed.PARTS];
 
   Labeller(LaneIndex index) {
     this.index = index;
@@ -57,7 +58,9 @@ final class Labeller {
   /** Takes a {@link Draft#switching switch}. One that changes nothing counts as a duplicate. */
   Outcome answer(Draft draft, Epoch epoch, Rations topics) {
     Part part;
+    Part mark;
     try {
+      mark = markFor(draft.topic());
       part = partOf(Feed.ofPart(draft.topic()).prefix(), Feed.partNumberOf(draft.topic()));
     } catch (UncheckedIOException unreadable) {
       return Outcome.Refused.OVERLOADED;
@@ -69,6 +72,7 @@ final class Labeller {
       topics.charge(part.topic, 1);
     }
     if (changes) part.flip();
+    if (changes && mark.head == 0) mark.flip();
     return new Outcome.Stored(new Cursor(epoch, part.head), !changes);
   }
 
@@ -79,7 +83,7 @@ final class Labeller {
    * @throws UncheckedIOException if the disk cannot say
    */
   List<Part> showing(Topic topic) {
-    if (topic.isHidden()) return List.of();
+    if (markFor(topic).head == 0 || topic.isHidden()) return List.of();
     int number = Feed.partNumberOf(topic);
     var ofHome = partOf(topic.home().name(), number);
     // The pattern a/b/* does not cover the topic a/b, so neither does the feed.
@@ -110,6 +114,18 @@ final class Labeller {
       }
     }
     return resets;
+  }
+
+  /**
+   * A hidden part, which is turned on with the first of its number in any of the home's feeds.
+   * Until then no event needs its project's part looked up.
+   */
+  private Part markFor(Topic topic) {
+    int number = Feed.partNumberOf(topic);
+    if (marks[number] instanceof Part known) return known;
+    var mark = partOf(topic.home() + "/" + Topic.HIDDEN, number);
+    marks[number] = mark;
+    return mark;
   }
 
   private Part partOf(String prefix, int number) {
