@@ -13,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
@@ -330,10 +331,10 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     return rosters;
   }
 
-  /** Only the first frame of a text can say that it is deflated. */
+  /** Only the first frame of a message can say that it is deflated. */
   private static boolean hasStrayBits(WebSocketFrame frame) {
-    return frame.rsv() != 0
-        && !(frame.rsv() == DEFLATED_RSV && frame instanceof TextWebSocketFrame);
+    if (frame.rsv() != DEFLATED_RSV) return frame.rsv() != 0;
+    return !(frame instanceof TextWebSocketFrame || frame instanceof BinaryWebSocketFrame);
   }
 
   private void readText(WebSocketFrame frame, Session session) {

@@ -129,6 +129,7 @@ class CompressionTest {
     port.webSocket(OFFER).frame(DEFLATED_TEXT, deflate(longest)).expectFrame("authed");
     port.webSocket(OFFER).frame(DEFLATED_TEXT, deflate(longest + " ")).expectClose(1009);
     port.webSocket(OFFER).frame(DEFLATED_TEXT, new byte[] {-1, -1}).expectClose(1007);
+    port.webSocket(OFFER).frame(0xc2, deflate(AUTH)).expectClose(1003);
     byte[] notUtf8 = {0, 1, 0, -2, -1, -1, 0};
     port.webSocket(OFFER).frame(DEFLATED_TEXT, notUtf8).expectClose(1007);
   }
