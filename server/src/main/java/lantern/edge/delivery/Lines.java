@@ -59,11 +59,7 @@ final class Lines {
       return;
     }
     if (!session.isInLiveLine) joinLive(session, mayLinger, nowNanos);
-    if (liveWaitNanos > OVERDUE_NANOS && !session.isInOverdueLine) {
-      session.isInOverdueLine = true;
-      session.hasHadTurn = false;
-      overdue.add(session.project(), session);
-    }
+    if (tryJoinOverdue(session)) overdue.add(session.project(), session);
   }
 
   /** Gives a bounded number of turns. Returns how many were on offer to those catching up. */
@@ -111,17 +107,27 @@ final class Lines {
     return turns;
   }
 
-  /** Those who have had a turn meanwhile are passed over, since a second would be half empty. */
+  /**
+   * Those who have had their turn meanwhile are passed over, since a second would be half empty.
+   */
   private void serveOverdue(long nowNanos) {
     long untilBytes = counts.deliveredBytes() + OTHER_BYTES;
     for (int turns = 0; turns < OTHER_TURNS_WHEN_BUSY && counts.deliveredBytes() < untilBytes; ) {
       if (!(overdue.next(_ -> true) instanceof String project)) return;
       Session session = overdue.take(project);
       session.isInOverdueLine = false;
-      if (session.hasHadTurn) continue;
+      if (session.wasSatisfied) continue;
       turns++;
       serve(session, nowNanos);
     }
+  }
+
+  /** If so, the caller must give it a place there. */
+  private boolean tryJoinOverdue(Session session) {
+    if (liveWaitNanos <= OVERDUE_NANOS || session.isInOverdueLine) return false;
+    session.isInOverdueLine = true;
+    session.wasSatisfied = false;
+    return true;
   }
 
   private void joinLive(Session session, boolean mayLinger, long nowNanos) {
@@ -143,9 +149,12 @@ final class Lines {
 
   private void serve(Session session, long nowNanos) {
     served = session;
-    session.hasHadTurn = true;
     boolean wantsAnother = session.takeTurn(nowNanos);
     served = null;
-    if (wantsAnother) add(session, false, nowNanos);
+    session.wasSatisfied = !wantsAnother;
+    if (!wantsAnother) return;
+    // With one write in each long round, the viewer of a busy topic would fall behind without end.
+    if (session.isLive() && tryJoinOverdue(session)) overdue.addFirst(session.project(), session);
+    add(session, false, nowNanos);
   }
 }

@@ -13,7 +13,12 @@ final class Rota<T> {
   private final SequencedMap<String, ArrayDeque<T>> queues = new LinkedHashMap<>();
 
   void add(String project, T member) {
-    queues.computeIfAbsent(project, _ -> new ArrayDeque<>(4)).addLast(member);
+    queueOf(project).addLast(member);
+  }
+
+  /** It goes before the rest of its project. */
+  void addFirst(String project, T member) {
+    queueOf(project).addFirst(member);
   }
 
   boolean isEmpty() {
@@ -33,5 +38,9 @@ final class Rota<T> {
     if (queue.isEmpty()) queues.remove(project);
     else queues.putLast(project, queue);
     return member;
+  }
+
+  private ArrayDeque<T> queueOf(String project) {
+    return queues.computeIfAbsent(project, _ -> new ArrayDeque<>(4));
   }
 }

@@ -1,10 +1,8 @@
 package lantern.edge.delivery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -29,7 +27,6 @@ public final class Session extends Bag.Member {
   private static final long PING_EARLY_MILLIS = 450;
 
   private static final long NOT_QUIET = -1;
-  private static final long LONGEST_QUIET_NANOS = SECONDS.toNanos(60);
 
   /** Whether frames can leave. */
   private enum Flow {
@@ -62,8 +59,8 @@ public final class Session extends Bag.Member {
   boolean isCatchingUp;
   boolean isInOverdueLine;
 
-  /** Since it joined the overdue line. */
-  boolean hasHadTurn;
+  /** Since it joined the overdue line, a turn has sent all that it had. */
+  boolean wasSatisfied;
 
   long liveSinceNanos;
 
@@ -71,7 +68,7 @@ public final class Session extends Bag.Member {
   private final Bag<Session> round;
   private Outlet outlet;
   private final ClientRequests requests = new ClientRequests();
-  private final Statuses statuses = new Statuses();
+  private final HomeNews news = new HomeNews(this);
   private final Subscriptions subscriptions;
 
   /** The subscriptions that have something to send, as a chain in {@link Delivery#due}. */
@@ -108,12 +105,6 @@ public final class Session extends Bag.Member {
 
   /** Until anything else is sent, all are answered, or the next review. Nothing overtakes them. */
   private @Nullable HeldAnswers held;
-
-  /** Null unless the client takes seals. */
-  private @Nullable OwedSeals seals;
-
-  /** Null unless some seal that it came with has yet to be judged. */
-  private @Nullable AwaitedVerdicts verdicts;
 
   Session(Delivery delivery, Bag<Session> round, Outlet outlet, long nowNanos) {
     this.round = round;
@@ -164,9 +155,7 @@ public final class Session extends Bag.Member {
 
   /** From now on it is sent seals, of those homes and of each that it follows. */
   public void showSeals(SealDesk desk, List<SealDesk.Shown> shown) {
-    seals = new OwedSeals(desk, shown, statuses, delivery.nowNanos());
-    var awaited = new AwaitedVerdicts(desk, delivery.feeds.freshness, shown, delivery.nowNanos());
-    verdicts = awaited.review(userName(), delivery.nowNanos()) ? awaited : null;
+    news.showSeals(desk, shown, delivery.feeds.freshness, delivery.nowNanos());
     quietAtChange = NOT_QUIET;
     requests.takeBack();
     if (requests.size() > 0) askForTurn();
@@ -255,15 +244,11 @@ public final class Session extends Bag.Member {
   /** Whether a status or a seal may be due. */
   private boolean mayHaveToTell(long nowNanos) {
     if (isQuiet(nowNanos)) return false;
-    boolean hasSeals = seals != null && seals.hasNews(userName(), nowNanos);
-    awaitsReview |= seals != null && seals.mayOwe() && !mayHaveErrands;
-    boolean wasInDoubt = verdicts != null;
-    if (verdicts != null && !verdicts.review(userName(), nowNanos)) verdicts = null;
     long stateChanges = delivery.feeds.stateChanges();
-    if (hasSeals || wasInDoubt || statuses.hasNews(stateChanges, nowNanos)) return true;
+    if (news.review(stateChanges, nowNanos)) return true;
+    awaitsReview |= !mayHaveErrands && news.mayOweSeals();
     quietAtChange = repeatsStatus ? NOT_QUIET : stateChanges;
-    quietUntilNanos =
-        seals == null ? nowNanos + LONGEST_QUIET_NANOS : seals.quietUntilNanos(nowNanos);
+    quietUntilNanos = news.quietUntilNanos(nowNanos);
     return false;
   }
 
@@ -327,23 +312,13 @@ public final class Session extends Bag.Member {
 
   private void endTurn(long nowNanos) {
     boolean hasWritten = lastSentNanos == nowNanos;
-    if (!awaitsReview && !(repeatsStatus && statuses.isRepeatDue(hasWritten, nowNanos))) return;
+    if (!awaitsReview && !(repeatsStatus && news.isRepeatDue(hasWritten, nowNanos))) return;
     awaitsReview = false;
-    if (behind > 0 || !isQuiet(nowNanos)) tellStatusesAndSeals(hasWritten, nowNanos);
+    if (behind > 0 || !isQuiet(nowNanos)) {
+      quietAtChange = NOT_QUIET;
+      repeatsStatus = news.tell(behind > 0 ? subscriptions.all() : List.of(), hasWritten, nowNanos);
+    }
     if (isPingDue(nowNanos)) send(new Frame.Ping());
-  }
-
-  private void tellStatusesAndSeals(boolean sharesWrite, long nowNanos) {
-    quietAtChange = NOT_QUIET;
-    Predicate<Region> isInDoubt = verdicts == null ? _ -> false : verdicts::doubts;
-    Collection<Subscription> lacking = behind > 0 ? subscriptions.all() : List.of();
-    repeatsStatus = statuses.tell(lacking, isInDoubt, sharesWrite, nowNanos, this::tell);
-    if (seals != null) seals.tell(userName(), this::send);
-  }
-
-  private void tell(Frame.Status status, boolean isRepeat) {
-    if (isRepeat) put(status);
-    else send(status);
   }
 
   /** It has only live events to send, and perhaps the answer to a round trip. */
@@ -366,7 +341,7 @@ public final class Session extends Bag.Member {
   }
 
   boolean holdsCursorsOf(Region home) {
-    return verdicts != null && verdicts.holdsCursorsOf(home);
+    return news.holdsCursorsOf(home);
   }
 
   /** Call it as a request is added, or a page is wanted. */
@@ -425,6 +400,11 @@ public final class Session extends Bag.Member {
     put(frame);
   }
 
+  void sendStatus(Frame.Status status, boolean isRepeat) {
+    if (isRepeat) put(status);
+    else send(status);
+  }
+
   private void put(Frame frame) {
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
@@ -451,10 +431,9 @@ public final class Session extends Bag.Member {
   }
 
   void opened(Subscription subscription) {
-    if (!statuses.follow(subscription.feed.home)) return;
+    if (!news.follow(subscription.feed.home)) return;
     awaitsReview = true;
     quietAtChange = NOT_QUIET;
-    if (seals != null) seals.owe(subscription.feed.home.region);
   }
 
   /** It is about to end, or to be reset. */
@@ -465,7 +444,7 @@ public final class Session extends Bag.Member {
   }
 
   void closed(Subscription subscription) {
-    statuses.unfollow(subscription.feed.home);
+    news.unfollow(subscription.feed.home);
   }
 
   void postpone(Subscription subscription) {

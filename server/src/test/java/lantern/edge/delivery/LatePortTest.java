@@ -60,6 +60,23 @@ class LatePortTest {
   }
 
   @Test
+  void theViewerOfABusyTopicGetsAllThatItIsOwedInEachRound() {
+    var scene = new Scene(8 << 20);
+    boards.forEach(scene::following);
+    var busy = Scene.topic("many/busy");
+    var viewers = Stream.generate(() -> scene.following(busy)).limit(20).toList();
+    int eventsEachTick = 4;
+    for (int tick = 1; tick <= 300; tick++) {
+      publishAtRandom(scene, 300);
+      scene.topics.publish(busy, eventsEachTick);
+      scene.stepAfterATick();
+      long dueByNow = (tick - 2L * TICKS_FOR_A_ROUND) * eventsEachTick;
+      for (var viewer : viewers) assertTrue(events(viewer) >= dueByNow, "at tick " + tick);
+    }
+    assertEquals(0, scene.topics.reads());
+  }
+
+  @Test
   void aViewerWhoArrivesDoesNotWaitBehindThoseWhoAreOverdue() {
     var scene = new Scene();
     boards.forEach(scene::following);
