@@ -31,9 +31,6 @@ public final class Delivery {
   private static final int TICKS_PER_REVIEW = 5;
   private static final int LAG_SAMPLE = 30;
 
-  /** Half of the time by which a page lets its heartbeat be late. */
-  private static final long LATE_NANOS = Duration.ofSeconds(1).toNanos();
-
   /** A larger event fills packets by itself, so holding it back would only make a burst. */
   private static final int PACKET_BYTES = 1400;
 
@@ -157,7 +154,7 @@ public final class Delivery {
 
   /** Whether turns come so late that those who stayed may soon give up their connections. */
   public boolean isLate() {
-    return lateByNanos() > 0;
+    return lines.isLate();
   }
 
   /** How many turns sessions with only live events have had since the last call. */
@@ -179,7 +176,7 @@ public final class Delivery {
   }
 
   long lateByNanos() {
-    return Math.max(0, lines.liveWaitNanos() - LATE_NANOS);
+    return lines.lateByNanos();
   }
 
   /** See {@link Lines#add}. */

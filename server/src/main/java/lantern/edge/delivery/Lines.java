@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The lines in which sessions wait for a turn. Those that have only live events to send go first,
  * in the order that they came, so none waits for more than one turn of each other. Those with
  * requests or replays go project by project. A session may be in several lines, and a turn from any
- * does all that it has to do. No line costs it its place in another.
+ * does all that it has to do.
  */
 final class Lines {
   // While any live delivery waits, sessions that are catching up get a small share.
@@ -24,6 +24,9 @@ final class Lines {
 
   /** A live line that is this long may be some project's flood, which others need not wait out. */
   private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Half of the time by which a page lets its heartbeat be late. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(1000);
 
   /** The way into the live line while writes are dear. */
   final Linger linger = new Linger();
@@ -54,7 +57,7 @@ final class Lines {
    */
   void add(Session session, boolean mayLinger, long nowNanos) {
     if (session.equals(served)) return;
-    if (!session.isLive()) {
+    if (session.wasPassedOver || !session.isLive()) {
       if (!session.isCatchingUp) joinCatchingUp(session);
       return;
     }
@@ -65,19 +68,11 @@ final class Lines {
   /** Gives a bounded number of turns. Returns how many were on offer to those catching up. */
   int giveTurns(long nowNanos) {
     linger.release(live, LIVE_TURNS, nowNanos);
-    long untilBytes = counts.deliveredBytes() + LIVE_BYTES;
-    for (int i = 0;
-        i < LIVE_TURNS && !live.isEmpty() && counts.deliveredBytes() < untilBytes;
-        i++) {
-      liveTurns++;
-      Session session = live.removeFirst();
-      session.isInLiveLine = false;
-      serve(session, nowNanos);
-    }
+    serveLive(nowNanos);
     liveWaitNanos = live.isEmpty() ? 0 : nowNanos - live.getFirst().liveSinceNanos;
     serveOverdue(nowNanos);
     int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
-    untilBytes = counts.deliveredBytes() + OTHER_BYTES;
+    long untilBytes = counts.deliveredBytes() + OTHER_BYTES;
     for (int i = 0; i < others && counts.deliveredBytes() < untilBytes; i++) {
       if (!(catchingUp.next(_ -> true) instanceof String project)) break;
       Session session = catchingUp.take(project);
@@ -90,6 +85,14 @@ final class Lines {
   /** How long the first in the live line had waited, after the last turns. */
   long liveWaitNanos() {
     return liveWaitNanos;
+  }
+
+  long lateByNanos() {
+    return Math.max(0, liveWaitNanos - LATE_NANOS);
+  }
+
+  boolean isLate() {
+    return liveWaitNanos > LATE_NANOS;
   }
 
   /** Sessions that linger do not count. */
@@ -107,6 +110,18 @@ final class Lines {
     return turns;
   }
 
+  private void serveLive(long nowNanos) {
+    long untilBytes = counts.deliveredBytes() + LIVE_BYTES;
+    long untilTurns = liveTurns + LIVE_TURNS;
+    while (liveTurns < untilTurns && !live.isEmpty() && counts.deliveredBytes() < untilBytes) {
+      Session session = live.removeFirst();
+      session.isInLiveLine = false;
+      if (tryPassOver(session, nowNanos)) continue;
+      liveTurns++;
+      serve(session, nowNanos);
+    }
+  }
+
   /**
    * Those who have had their turn meanwhile are passed over, since a second would be half empty.
    */
@@ -116,7 +131,7 @@ final class Lines {
       if (!(overdue.next(_ -> true) instanceof String project)) return;
       Session session = overdue.take(project);
       session.isInOverdueLine = false;
-      if (session.wasSatisfied) continue;
+      if (session.wasSatisfied || tryPassOver(session, nowNanos)) continue;
       turns++;
       serve(session, nowNanos);
     }
@@ -127,6 +142,17 @@ final class Lines {
     if (liveWaitNanos <= OVERDUE_NANOS || session.isInOverdueLine) return false;
     session.isInOverdueLine = true;
     session.wasSatisfied = false;
+    return true;
+  }
+
+  /**
+   * A line that outlasts its clients' patience would give every turn to one that has left. So those
+   * who would be served too late wait with the newcomers, and the rest stay connected.
+   */
+  private boolean tryPassOver(Session session, long nowNanos) {
+    if (!isLate() || !session.isAboutToGiveUp(nowNanos)) return false;
+    session.wasPassedOver = true;
+    if (!session.isCatchingUp) joinCatchingUp(session);
     return true;
   }
 
@@ -149,6 +175,7 @@ final class Lines {
 
   private void serve(Session session, long nowNanos) {
     served = session;
+    session.wasPassedOver = false;
     boolean wantsAnother = session.takeTurn(nowNanos);
     served = null;
     session.wasSatisfied = !wantsAnother;

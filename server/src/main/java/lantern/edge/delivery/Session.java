@@ -58,6 +58,7 @@ public final class Session extends Bag.Member {
   boolean isInLiveLine;
   boolean isCatchingUp;
   boolean isInOverdueLine;
+  boolean wasPassedOver;
 
   /** Since it joined the overdue line, a turn has sent all that it had. */
   boolean wasSatisfied;
@@ -506,6 +507,12 @@ public final class Session extends Bag.Member {
   private boolean isPingDue(long nowNanos) {
     return nowNanos - lastSentNanos
         >= MILLISECONDS.toNanos(heartbeatSeconds * 1000L - PING_EARLY_MILLIS);
+  }
+
+  /** Lantern's clients leave after a silence of twice their heartbeat. */
+  boolean isAboutToGiveUp(long nowNanos) {
+    return nowNanos - lastSentNanos
+        >= MILLISECONDS.toNanos(heartbeatSeconds * 2000L - PING_EARLY_MILLIS);
   }
 
   void askForTurn() {

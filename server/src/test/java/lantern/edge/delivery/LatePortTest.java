@@ -152,6 +152,39 @@ class LatePortTest {
   }
 
   @Test
+  void whenARoundWouldOutlastTheirPatienceOnlyTheSurplusGivesUp() {
+    var scene = new Scene(16 << 20);
+    var crowd =
+        IntStream.range(0, 4 * VIEWERS).mapToObj(i -> scene.following(boards.get(i / 4))).toList();
+    crowd.forEach(it -> it.session.setHeartbeat(2));
+    int[] silentTicks = new int[crowd.size()];
+    for (int tick = 0; tick < 200; tick++) {
+      publishAtRandom(scene, 100);
+      int[] writes = crowd.stream().mapToInt(it -> it.writes).toArray();
+      scene.stepAfterATick();
+      for (int i = 0; i < crowd.size(); i++) {
+        boolean hears = silentTicks[i] < 40 && crowd.get(i).writes > writes[i];
+        silentTicks[i] = hears ? 0 : silentTicks[i] + 1;
+        // A busy thread reads of its leaving only some seconds later.
+        if (silentTicks[i] == 70) crowd.get(i).session.close();
+      }
+    }
+    long stayed = IntStream.of(silentTicks).filter(ticks -> ticks < 40).count();
+    int fitInTime = 35 * 128;
+    assertTrue(stayed > fitInTime * 3 / 4, stayed + " stayed");
+  }
+
+  @Test
+  void thoseWhoArePassedOverAreStillServed() {
+    var scene = new Scene();
+    var crowd = Stream.generate(() -> scene.following(BOARD)).limit(4 * VIEWERS).toList();
+    crowd.forEach(it -> it.session.setHeartbeat(2));
+    scene.topics.publish(BOARD, 1);
+    for (int tick = 0; tick < 600; tick++) scene.stepAfterATick();
+    crowd.forEach(reader -> assertEquals(1, events(reader)));
+  }
+
+  @Test
   void aThreadThatMissesTicksStillRepeatsAStatusInTime() {
     var scene = new Scene();
     scene.cutOff = true;

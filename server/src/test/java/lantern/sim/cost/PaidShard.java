@@ -104,6 +104,7 @@ final class PaidShard {
     isWoken = false;
     boolean hasMore = delivery.work(nowNanos());
     boolean haveSomeToStart = lobby.work(loop.isBehind() || delivery.isLate(), nowNanos());
+    if (delivery.isLate()) wake();
     // Other threads may wake it while it pays. It then goes on without a look at its sockets.
     processor.afterPaying(() -> planNext(hasMore || haveSomeToStart));
   }
