@@ -25,11 +25,19 @@ final class ClientRequests {
 
   private boolean awaitsHead;
 
+  private final Session session;
+
+  ClientRequests(Session session) {
+    this.session = session;
+  }
+
   void addLast(Request request) {
+    session.noteErrand();
     queue().addLast(request);
   }
 
   void addFirst(Request request) {
+    session.noteErrand();
     queue().addFirst(request);
   }
 

@@ -68,7 +68,7 @@ public final class Session extends Bag.Member {
   private final Delivery delivery;
   private final Bag<Session> round;
   private Outlet outlet;
-  private final ClientRequests requests = new ClientRequests();
+  private final ClientRequests requests = new ClientRequests(this);
   private final HomeNews news = new HomeNews(this);
   private final Subscriptions subscriptions;
 
@@ -475,7 +475,6 @@ public final class Session extends Bag.Member {
   private void ask(ClientRequests.Request request) {
     if (flow == Flow.CLOSED) return;
     requests.addLast(request);
-    noteErrand();
     askForTurn();
   }
 

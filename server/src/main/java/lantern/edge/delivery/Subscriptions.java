@@ -69,7 +69,6 @@ final class Subscriptions {
       if (topics.test(topic)) continue;
       remove(subscription);
       requests.addFirst(new ClientRequests.Say(refusal.apply(topic)));
-      session.noteErrand();
       session.askForTurn();
     }
   }
