@@ -228,7 +228,7 @@ final class Child implements LinkScheduler.Sender {
     if (linkIsReady) {
       nextNanos = Math.min(nextNanos, stripes.dueAtNanos(nowNanos));
     } else {
-      requests.giveBackIfOverdue(nowNanos);
+      if (!isOnlyWay()) requests.giveBackIfOverdue(nowNanos);
       stripes.giveBackIfOverdue(nowNanos);
     }
     if (requests.news() instanceof Served served) codec.send(link, served, nowNanos);
@@ -254,6 +254,11 @@ final class Child implements LinkScheduler.Sender {
     }
     long idleAtNanos = nowNanos - link.idleNanos(nowNanos) + promisedBeatNanos;
     return Math.min(nextNanos, Math.min(beatAtNanos, idleAtNanos));
+  }
+
+  /** Requests that were given back would only return, after newer entries had taken their turn. */
+  private boolean isOnlyWay() {
+    return outflow != null && outflow.hasNoHelp() && link.outbound().isFull(link.demand());
   }
 
   private Shedding shedding(long nowNanos) {

@@ -168,6 +168,11 @@ final class Outflow {
     if (Offsets.inEntry(next) == 0) passed = entry.logId();
   }
 
+  /** Whether the puller has offered no other region's link for any of it. */
+  boolean hasNoHelp() {
+    return isAccepted() && skipRate == 0 && stripesToLeave == 0 && !mayBeShed;
+  }
+
   boolean mayBeShed() {
     return mayBeShed && isAccepted();
   }
