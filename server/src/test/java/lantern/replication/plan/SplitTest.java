@@ -64,12 +64,13 @@ class SplitTest {
       parents.clear();
       var random = new SplittableRandom(seed);
       for (int round = 0, full = 0; round < 100; round++) {
-        if (round % 20 == 0) full = random.nextInt() & random.nextInt();
+        if (round % 20 == 0) full = random.ints(2).reduce(-1, (one, other) -> one & other);
         int links = full;
         var plan =
             round(
                 true,
-                (from, to) -> (links >> 4 * REGIONS.indexOf(from) + REGIONS.indexOf(to) & 1) == 1);
+                (from, to) ->
+                    ((links >> (4 * REGIONS.indexOf(from) + REGIONS.indexOf(to))) & 1) == 1);
         splits += plan.splits().size();
         assertFalse(new Forest(trees(plan)).hasLoop(), plan.toString());
       }

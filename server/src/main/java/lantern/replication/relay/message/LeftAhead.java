@@ -28,7 +28,7 @@ public record LeftAhead(List<Long> untilPositions) {
    * @param stripes a bit for each stripe that is to be left until that position
    */
   public static LeftAhead of(int stripes, long untilPosition) {
-    return stripes == 0 ? NONE : of(stripe -> (stripes >> stripe & 1) * untilPosition);
+    return stripes == 0 ? NONE : of(stripe -> ((stripes >> stripe) & 1) * untilPosition);
   }
 
   /** Both promises, as far as they matter to a cursor at this offset. */

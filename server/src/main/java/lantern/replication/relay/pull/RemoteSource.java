@@ -44,7 +44,7 @@ final class RemoteSource {
     this.isHome = isHome;
     int series = random.nextInt(Integer.MAX_VALUE);
     this.repairs = new OpenRequests(link, codec, series);
-    this.stripes = new OpenRequests(link, codec, (series ^ 1 << 30) % Integer.MAX_VALUE);
+    this.stripes = new OpenRequests(link, codec, (series ^ (1 << 30)) % Integer.MAX_VALUE);
   }
 
   WanLink link() {
