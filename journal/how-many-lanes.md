@@ -44,7 +44,19 @@ With 8 and 4 lanes the machine did not keep up, so their cores are understated. 
 
 ## The default
 
-It stays at eight. Every smaller count makes `two-caps` slower, by about half or more, and p99 under faults ranks above processor time. One lane is clearly best when calm. It could become the default once a lane's live feed can be striped over two paths, and once it has carried the full feed on real machines.
+It first stayed at eight, since every smaller count made `two-caps` slower, and p99 under faults ranks above processor time. The relay now stripes a lane over links, and [a lane's limits](batches-in-flight.md) follow its share of the home. So `init`, `dev` and the Compose file write **two**. A file with no count still means eight.
+
+| | One lane | Two |
+|---|---|---|
+| A replica of 40 [on real hosts](columns-of-whole-homes.md#on-real-machines), where eight took 0.98 cores | 0.72, while refusing 9% | 0.79 |
+| The worst 5 s there, calm | 0.75 s | 0.32 s |
+| A leader of two cores, beside its viewers | A whole home | Half |
+| A puller sends to nine keepers | A whole home, or 45 MB/s | Half |
+| A lost column hides | A whole home | Halves of two |
+
+One lane would save at most 0.07 core more on the median replica, and put twice the work on the busiest. That comparison is from before those changes, and was not run again. `LANES=1 bench/machines/prepare` would settle it.
+
+A small region gets two as well. It may grow, and its count never can.
 
 ## Wrong turns
 
