@@ -1,6 +1,7 @@
 /** A process that plays one part, in namespaces that main.ts made for it, and writes its record. */
 import { mkdirSync, rmSync } from 'node:fs';
 import { appendRecord, recordFile } from './archive.ts';
+import { finishIndexers, startIndexers } from './clients/indexer.ts';
 import { Load } from './clients/load.ts';
 import { Crowd } from './crowd/crowd.ts';
 import { PARTS, type Part, type PartName } from './parts/parts.ts';
@@ -17,7 +18,7 @@ await exec('mount', ['-t', 'tmpfs', 'shm', '/dev/shm']);
 await exec('mount', ['--make-rshared', '/']); // So that unmounting reaches every replica's view.
 
 const [part, seed, folder] = process.argv.slice(2) as [PartName, string, string];
-const { settings, blueprint, takesCensuses, play }: Part = PARTS[part];
+const { settings, blueprint, takesCensuses, feedOf, play }: Part = PARTS[part];
 rmSync(folder, { recursive: true, force: true });
 mkdirSync(folder, { recursive: true });
 
@@ -38,12 +39,17 @@ try {
   announce('starting');
   await cluster.open();
   if (takesCensuses) await load.censusAfterForming();
+  const ends = [cluster.nodes.slice(0, 1), cluster.nodes.slice(-1)].flat();
+  const indexers = feedOf
+    ? await startIndexers(run, feedOf, cluster.nodes, ends, random.fork('indexers'))
+    : [];
   await Promise.all([load.start(), restored?.start()]);
   await play(new Stage(run, cluster, load, crowd, random.fork('script'), announce));
   announce('reading everything back');
   await crowd.windDown();
   const [heads] = await Promise.all([load.finish(), restored?.finish()]);
   await crowd.catchUp(heads);
+  await finishIndexers(indexers);
 } catch (error) {
   note(run, 'recovery', 'the run reaches its end', 'yes', error);
 }

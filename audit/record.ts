@@ -12,6 +12,16 @@ export interface Run {
   faults: Fault[];
   spans: Span[];
   stalls: Stall[];
+  feeds: FeedLog[];
+}
+
+/** What one reader of a home's feed got, in order. The feed was on before any event was stored. */
+export interface FeedLog {
+  reader: string;
+  home: string;
+  items: { topic: string; seq: number; digest?: string; reset?: true }[];
+  /** Its parts' resets, and refusals with `no_feed`. */
+  gaps: string[];
 }
 
 export interface Settings {
@@ -204,6 +214,7 @@ export function emptyRun(settings: Settings): Run {
     faults: [],
     spans: [],
     stalls: [],
+    feeds: [],
   };
 }
 

@@ -4,6 +4,7 @@ import { type Check, seconds } from './check.ts';
 import { CLUSTER_CHECKS } from './cluster.ts';
 import { CROWD_CHECKS } from './crowd.ts';
 import { EVENT_CHECKS } from './events.ts';
+import { FEED_CHECKS } from './feeds.ts';
 import { LAG_CHECKS } from './lag.ts';
 import { Ledger, overlap } from './ledger.ts';
 import { PUBLISH_CHECKS } from './publishes.ts';
@@ -21,6 +22,7 @@ export const CHECKS: Check[] = [
   ...BACKLOG_CHECKS,
   ...CROWD_CHECKS,
   ...CLUSTER_CHECKS,
+  ...FEED_CHECKS,
 ];
 
 export interface Verdict {

@@ -22,6 +22,8 @@ export interface Part {
   blueprint: Blueprint;
   /** It reads the relay's counters. */
   takesCensuses?: true;
+  /** This home's feed is on. The part must lose no history, and let no event expire. */
+  feedOf?: string;
   play(stage: Stage): Promise<void>;
 }
 
@@ -50,6 +52,7 @@ export const PARTS = {
   faults: {
     settings: settings({ lisbon: 5, mumbai: 3, sydney: 3 }),
     blueprint: USUAL,
+    feedOf: 'lisbon',
     play: playFaults,
   },
   links: {
@@ -70,6 +73,7 @@ export const PARTS = {
       gateways: gateways({ lisbon: 2, sydney: 2 }),
     },
     blueprint: USUAL,
+    feedOf: 'lisbon',
     play: playGateways,
   },
   columns: {
@@ -78,6 +82,7 @@ export const PARTS = {
       gateways: gateways({ [LARGE_REGION]: 1 }),
     },
     blueprint: { ...USUAL, heapMib: 256 },
+    feedOf: 'lisbon',
     play: playColumns,
   },
   restore: {
@@ -137,6 +142,7 @@ export const PARTS = {
       gateways: gateways({ lisbon: 1, sydney: 1 }),
     },
     blueprint: { ...USUAL, hasExactClocks: true },
+    feedOf: 'lisbon',
     play: playPeople,
   },
   values: {

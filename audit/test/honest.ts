@@ -58,6 +58,9 @@ export function honest() {
     regions,
   });
 
+  const items = [1, 2, 3, 4, 5].map((seq) => ({ topic: TOPIC, seq, digest: `d${seq}` }));
+  run.feeds = [{ reader: 'indexer', home: 'home', items, gaps: [] }];
+
   const publish = (
     at: number,
     attempts: object[],

@@ -259,6 +259,13 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   rosters: wrongProbe('rosters'),
   values: wrongProbe('values'),
   staging: wrongProbe('staging'),
+  feeds: {
+    'a missing event': ({ run }) => run.feeds[0]?.items.splice(2, 1),
+    'a missing last event': ({ run }) => run.feeds[0]?.items.pop(),
+    'a repeat': ({ run }) => run.feeds[0]?.items.push({ topic: TOPIC, seq: 5, digest: 'd5' }),
+    'other data': ({ run }) => set(run.feeds[0]?.items[1], { digest: 'd9' }),
+    'a reset that was not owed': ({ run }) => run.feeds[0]?.gaps.push('reset'),
+  },
 };
 
 function verdictsAfter(doctor: Doctor) {
