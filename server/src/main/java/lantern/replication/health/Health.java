@@ -437,7 +437,7 @@ public final class Health implements Endpoint {
         new Shedding.Trouble(
             isUnready ? judge.lateNanos() : 0,
             isOvertaken,
-            isUnready || (isSick() && judge.isSlow(nowNanos)));
+            isUnready || (isSick() && judge.isSlow()));
     dismissals =
         shedding.decide(
             trouble, count, mean, neighbours.ids().size() + 1, arrivalsPerSecond, nowNanos);

@@ -37,7 +37,8 @@ final class HostJudge {
   record OwnFigures(Waits waits, long withheldNanos, Set<String> gainsOn, boolean isDiskHung) {}
 
   void judge(OwnFigures own, Usual usual, long nowNanos) {
-    lag.note(own, usual, behind.holds(), isSlow(nowNanos), nowNanos);
+    boolean isStarved = cause != Stall.NONE && slowness.isLasting(nowNanos);
+    lag.note(own, usual, behind.holds(), isStarved, nowNanos);
     // Work waits longer on the first to start on a backlog, and on the last to finish it.
     slowness.note(own, usual, lag.isCatchingUp(), nowNanos);
     var proven = own.isDiskHung() ? Stall.HUNG_DISK : slowness.proven();
@@ -62,9 +63,9 @@ final class HostJudge {
     return cause;
   }
 
-  /** It is sick, and still short of processor time. */
-  boolean isSlow(long nowNanos) {
-    return cause != Stall.NONE && slowness.isLasting(nowNanos);
+  /** It is short of processor time at this very moment. */
+  boolean isSlow() {
+    return slowness.isSlowNow();
   }
 
   boolean wasStarvedLately(long nowNanos) {

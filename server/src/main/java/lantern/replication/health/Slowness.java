@@ -66,6 +66,10 @@ final class Slowness {
     return slowDisk.isProof() ? Stall.SLOW_DISK : Stall.NONE;
   }
 
+  boolean isSlowNow() {
+    return !quick.holds();
+  }
+
   /** It is short of processor time at this moment, and not only just after a pause. */
   boolean isLasting(long nowNanos) {
     return isOverworked || starving.hasLasted(LASTING_NANOS, nowNanos);
