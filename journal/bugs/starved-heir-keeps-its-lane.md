@@ -1,4 +1,4 @@
-# A starved heir keeps its lane for seconds (open)
+# A starved heir keeps its lane for seconds
 
 **Found by** a model that looked for the cause of [slow full-scale runs](../five-region-runs.md).
 
@@ -16,7 +16,7 @@
 
 Three publishes failed, all with the starved heir and all three changes. Only the price makes these scenes clearly worse. It ends with the handover, so it does not explain a p99 of 6 to 14 s. The simulator does not charge for a turn here, so it cannot clear `65cc354c` of costing processor time.
 
-**Why the price stays.** A real heir waited 161 ms while it compiled, which is longer than the mean wait of the starved one here. So no threshold tells them apart.
+**Why the price stayed.** A real heir waited 161 ms while it compiled, which is longer than the mean wait of the starved one here. So no threshold tells them apart.
 
 | Option, worked out and not built | Against it |
 |---|---|
@@ -24,8 +24,8 @@ Three publishes failed, all with the starved heir and all three changes. Only th
 | A lower price for heirs | The marked test needs about 8 or less, and `HostJudgeTest`'s cold heir 13 or more |
 | The heir's price only while a neighbour is sick | Every leader's death would cost a second cold start, and on oversold hosts some neighbour is always sick |
 
-A cure needs a second measure, such as the time that the process waits in the kernel's run queue.
+**Fix.** [A second measure](../a-host-is-judged-by-what-it-withholds.md) tells the two apart, and the price is gone.
 
-`cold-replica-is-called-sick` is the same doubt, settled the other way: a replica that has just started gets no allowance, and so hands its lanes over.
+`cold-replica-is-called-sick` was the same doubt, settled the other way: a replica that had just started got no allowance, and so handed its lanes over.
 
-**Test.** `ColdAndStarvedTest#inALargeRegionToo`, marked.
+**Test.** `ColdAndStarvedTest#inALargeRegionToo`.

@@ -34,6 +34,12 @@ class ProcessorWatchTest implements ProcessorUse {
   }
 
   @Test
+  void norIsAStopWhileItsCollectorOrItsCompilerHasEveryProcessor() {
+    play(60, 2, 0, 0);
+    assertShares(0, 0);
+  }
+
+  @Test
   void norIsALongTurnBesideAnIdleProcessor() {
     play(60, 0.8, 0.8, 0);
     assertShares(0, 500);
