@@ -12,6 +12,7 @@ const TICKS_PER_SECOND = 100;
 const AFTERMATH_MS = 10_000;
 const MIDST_MS = 5000;
 const RIVALS = 3;
+const TRIES = 3;
 
 const [folder, losses, movesEverySeconds, ...rest] = process.argv.slice(2);
 const hosts = rest.slice(0, rest.length / 2).map((pid, i) => ({
@@ -28,15 +29,24 @@ async function untilBegun(...phases) {
   while (!phases.some(hasBegun)) await setTimeout(20);
 }
 
+async function metricsOf(admin, triesLeft = TRIES) {
+  try {
+    const answer = await fetch(`http://${admin}/metrics`, { headers: { connection: 'close' } });
+    return await answer.text();
+  } catch (failure) {
+    if (triesLeft === 1) throw failure;
+    console.error(`asking ${admin} again, after ${failure.cause ?? failure}`);
+    return metricsOf(admin, triesLeft - 1);
+  }
+}
+
 async function sample({ pid, admin }) {
   const [user, system] = readFileSync(`/proc/${pid}/stat`, 'utf8').split(' ').slice(13, 15);
   const used = {
     atSeconds: performance.now() / 1000,
     busySeconds: (+user + +system) / TICKS_PER_SECOND,
   };
-  const text = await (
-    await fetch(`http://${admin}/metrics`, { headers: { connection: 'close' } })
-  ).text();
+  const text = await metricsOf(admin);
   const series = [...text.matchAll(/^lantern_(\S+) (\S+)$/gm)];
   return { ...used, metrics: Object.fromEntries(series.map(([, name, value]) => [name, +value])) };
 }

@@ -436,6 +436,7 @@ public final class Health implements Endpoint {
     var trouble =
         new Shedding.Trouble(
             isUnready ? judge.lateNanos() : 0,
+            judge.wasStarvedLately(nowNanos),
             isOvertaken,
             isUnready || (isSick() && judge.isSlow()));
     dismissals =
