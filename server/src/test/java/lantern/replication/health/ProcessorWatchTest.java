@@ -15,8 +15,8 @@ class ProcessorWatchTest implements ProcessorUse {
 
   @Test
   void rivalsShowInTheRunQueueThoughEveryTimerIsOnTime() {
-    play(0, 0.8, 0.2, 0.6);
-    assertShares(0.44, 0);
+    play(0, 0.7, 0.2, 0.35);
+    assertShares(0.455, 0);
   }
 
   @Test
