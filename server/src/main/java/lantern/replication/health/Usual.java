@@ -38,7 +38,9 @@ record Usual(Waits median, long starvedAboveNanos, boolean isAnyStarved, boolean
       }
     }
     int middle = peers.size() / 2;
-    long betterNanos = ranked(serving, it -> it.allotment().withheldNanos(), serving.size() / 4);
+    // Where replicas share a busy machine, one alone may seem far better off for a moment.
+    int better = Math.max(serving.size() / 4, serving.size() > 1 ? 1 : 0);
+    long betterNanos = ranked(serving, it -> it.allotment().withheldNanos(), better);
     ToLongFunction<HealthBeat> processor = it -> it.waits().processorNanos();
     return new Usual(
         new Waits(

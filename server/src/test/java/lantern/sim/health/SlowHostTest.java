@@ -97,6 +97,17 @@ class SlowHostTest {
   }
 
   @Test
+  void norWhenTwoOfThreeAre() {
+    begin(3);
+    var before = List.of(terms(), region.stream().map(HealthTest::duties).toList());
+
+    region.subList(0, 2).forEach(it -> SlowHost.begin(it, SLICE));
+    feeds.run(30);
+
+    assertEquals(before, List.of(terms(), region.stream().map(HealthTest::duties).toList()));
+  }
+
+  @Test
   void whenHalfAreSlowNoneOfThemLeadsAfterASecondNorPullsSoonAfter() {
     begin(16, 8);
     var slow = region.stream().filter(it -> it.number % 2 == 0).toList();

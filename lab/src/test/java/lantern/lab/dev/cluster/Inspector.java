@@ -46,6 +46,11 @@ record Inspector(DevCluster cluster, Optional<String> token) {
     return cluster.replica(busiest.orElseThrow().replica());
   }
 
+  boolean leads(ReplicaProcess replica) {
+    return states(replica.region()).stream()
+        .anyMatch(it -> it.replica().equals(replica.id().name()) && !it.leads().isEmpty());
+  }
+
   /** How many of its lanes are led by a replica that answers. */
   int ledLanes(Region region) {
     return states(region).stream().mapToInt(state -> state.leads().size()).sum();
