@@ -72,7 +72,8 @@ final class ProcessorWatch {
       double busy = Math.min(1, (double) spentNanos / use.processors() / spanNanos);
       // By the law of a single queue, its own threads wait for each other about this often.
       double behindItself = busy * busy;
-      double behindOthers = WAITS_FOR_EACH_QUEUED * Math.max(0, (double) behindNanos / spanNanos - behindItself);
+      double behindOthers =
+          WAITS_FOR_EACH_QUEUED * Math.max(0, (double) behindNanos / spanNanos - behindItself);
       double share = Math.min((double) stoppedNanos / spanNanos + behindOthers, 1 - busy);
       long countedNanos = Math.min(spanNanos, LONGEST_SPAN_NANOS);
       withheld.note((long) (SECOND_NANOS * share), countedNanos);

@@ -87,6 +87,7 @@ class SickReplicaTest {
   private boolean isSick(ReplicaProcess replica, Stall cause) {
     return inspector.problems().stream()
         .anyMatch(
-            it -> it.replicas().contains(replica.id().name()) && it.what().contains(cause.advice()));
+            it ->
+                it.replicas().contains(replica.id().name()) && it.what().contains(cause.advice()));
   }
 }
