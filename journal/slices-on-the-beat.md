@@ -48,6 +48,19 @@ Each source sends slices on its own beat. So three sources woke the taker's thre
 
 Copies of other homes' lanes needed no change. They are synced only as a segment of 8 MiB is sealed. The 200 fsyncs a second were all the write-ahead log's, at most one for each batch of the replica's own home, so they fall with its lanes.
 
+## New topics
+
+`bench/topic-churn` had 0.73 to 0.95 of 0.5.0's rate. **It has not won that back.** The builds made 3 million topics in turns, on two cores of a busy machine, with eight lanes and no ahead-of-time cache. The last build has the release's other changes too.
+
+| | 6e6832d5 (0.5.0) | 81d68029 | d30b910f |
+|---|---|---|---|
+| Thousands of new topics a second | 161, 162, 147 | 150, 138, 149 | 147, 130, 144 |
+| Processor seconds | 31, 33, 37 | 37, 40, 38 | 39, 42, 39 |
+
+The guess was that applying had grown most, since `DigestTable` is most of it. But it went from 87 ms a second to 91, while the append thread went from 169 to 237, at a rate that was a fifth lower. So the largest loss is in numbering, which now also looks up each topic's owner, and that is a second miss to memory. The rest is spread over splitting requests and writing replies.
+
+These changes took applying from 91 to 73, and packing from 57 to 14, in one profile each. Numbering grew by as much meanwhile, with feeds and with batches that overlap. Fetching four cache lines also costs it 9 more. An owner's record could lie beside its topic's head, but its digest is stored, and that chooses its shard.
+
 ## What failed
 
 | Idea | Result |
