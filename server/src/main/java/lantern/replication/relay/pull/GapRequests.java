@@ -186,7 +186,8 @@ final class GapRequests {
     for (var source : helpers(parent, nowNanos)) {
       var advert = source.advert();
       if (advert == null || !sources.keepsUpBeside(source, parent, nowNanos)) continue;
-      boolean isWanted = parent.isFull() || routing.hasRoom(source.region(), advert.rate());
+      boolean isFree = source.stripesRate() == 0 && routing.hasRoom(source.region(), advert.rate());
+      boolean isWanted = parent.isFull() || isFree;
       if (isWanted) rate += laneShare(source);
     }
     return rate;

@@ -219,7 +219,9 @@ public final class Puller {
     choke.watch(mayPull ? presentParent() : null, nowNanos);
     repairs.chooseFallback(nowNanos);
     steer(nowNanos);
-    stripes.chooseHelpers(mayPull ? presentParent() : null, nowNanos);
+    // A backlog is spread by what each link has room for, and not in fixed shares.
+    var parent = presentParent();
+    stripes.chooseHelpers(mayPull && parent != null && isLive(parent) ? parent : null, nowNanos);
     if (!mayPull) for (var source : sources.all()) source.withdrawStripes(nowNanos);
   }
 
@@ -426,10 +428,13 @@ public final class Puller {
       subscription.repeatOrder(nowNanos + RelayTiming.SLOW_NANOS);
   }
 
+  private boolean isLive(RemoteSource source) {
+    return source.clockMillis() - localLane.lane().committed().clockMillis() <= LIVE_MILLIS;
+  }
+
   /** Receiving costs the hosts too, so it asks only for what the pace will soon let it store. */
   private long windowBytes(RemoteSource source) {
-    long behindMillis = source.clockMillis() - localLane.lane().committed().clockMillis();
-    if (behindMillis <= LIVE_MILLIS) return reassembly.window().bytes();
+    if (isLive(source)) return reassembly.window().bytes();
     long laneRate = source.advert() instanceof Advert advert ? advert.rate() : 0;
     long nanos = source.link().roundTripNanos() + RelayTiming.POLL_NANOS;
     return Math.min(reassembly.window().bytes(), context.pace().passesWithin(nanos, laneRate));
