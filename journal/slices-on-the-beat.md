@@ -48,6 +48,12 @@ Each source sends slices on its own beat. So three sources woke the taker's thre
 
 Copies of other homes' lanes needed no change. They are synced only as a segment of 8 MiB is sealed. The 200 fsyncs a second were all the write-ahead log's, at most one for each batch of the replica's own home, so they fall with its lanes.
 
+## Under faults
+
+Four real replicas stood in two columns, at 1,500 events a second. In four runs a keeper was frozen for 4 s ten times, and killed once. Nothing was lost or out of order, and a taker left a frozen source after about 0.5 s, or 1 s if it had lately moved.
+
+Those runs showed another fault. After four of the ten pauses, the thawed keeper's lane had no puller for 3 s. 81d68029 had that after none of six pauses, and the new build after none of eight, with the change of c00be790 to `WanLink` taken out. The cause was not traced.
+
 ## New topics
 
 `bench/topic-churn` had 0.73 to 0.95 of 0.5.0's rate. **It has not won that back.** The builds made 3 million topics in turns, on two cores of a busy machine, with eight lanes and no ahead-of-time cache. The last build has the release's other changes too.
