@@ -78,7 +78,8 @@ const slow = rows.filter((row) => row.isSlow);
 /** Each kind of failure that the replicas counted, on slow hosts and on well ones. */
 const kinds = new Set(samples.end.flatMap(({ metrics }) => Object.keys(metrics)));
 for (const kind of kinds) {
-  if (!/^(publishes_total(?!.*(stored|duplicate))|project_refusals|column_moves)/.test(kind)) continue;
+  if (!/^(publishes_total(?!.*(stored|duplicate))|project_refusals|column_moves)/.test(kind))
+    continue;
   const count = (some) =>
     sum(some.map((row) => rise(rows.indexOf(row), { test: (name) => name === kind })));
   if (count(rows) > 0)
@@ -92,7 +93,8 @@ const lateSeconds =
 const calmCores = () => median(hosts.map((_, i) => cores(i, 'calm', 'noise'))).toFixed(2);
 const figures = [
   `worst 5 s ${inSeconds(noise.worstFiveSecondsP99Ms)}`,
-  well.length > 0 && `on a well host ${inSeconds(Math.max(...well.map(({ seen }) => seen.worstFiveSecondsP99Ms)))}`,
+  well.length > 0 &&
+    `on a well host ${inSeconds(Math.max(...well.map(({ seen }) => seen.worstFiveSecondsP99Ms)))}`,
   `ack p99 ${inSeconds(noise.times.ACK.p99Ms)}`,
   `${counted('REFUSED', 'UNSENT')} refused`,
   `${counted('DROPPED')} dropped`,
