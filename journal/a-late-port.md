@@ -6,7 +6,7 @@ When ten hosts of 40 were left 0.8 of the core that they use, their viewers were
 
 ## Method
 
-`bench/slow-port/run` gives one process one core, 11,000 TLS viewers and 16,000 deliveries a second, and stops it for more and more of the time. It has no neighbour to send viewers to. Each pair of builds below ran side by side, **once**, on a machine that was badly overloaded: a calm delivery took 30 µs of the port, and most calm phases were spoiled. The share at which a build gave way moved by ten points between runs. So compare only within a pair. No run had a violation.
+`bench/slow-port/run` gives one process one core, 11,000 TLS viewers and 16,000 deliveries a second, and stops it for more and more of the time. It has no neighbour to send viewers to. Unless it says otherwise, each pair of builds below ran side by side, **once**, on a machine that was badly overloaded: a calm delivery took 30 µs of the port, and most calm phases were spoiled. The share at which a build gave way moved by ten points between runs. So compare only within a pair. No run had a violation.
 
 ## The cliff was a line
 
@@ -37,7 +37,14 @@ A page leaves after 4 s of silence. Once a round took about 3 s, nearly every vi
 | A viewer who is owed more than one write goes on in the second line | A test. A hot topic's 28 KB a second did not fit one write in each round. Inferred: that was the p99 of 7 to 10 s in some seconds with no drops |
 | A viewer whose turn would come too late waits with the newcomers | In a test with 8,000 viewers and room for 4,480, 3,732 stay, against none. In one pair of real runs, with the slower reading of sockets, 2,060 deliveries a second were left at 80%, against 80 to 1,260 once the other had collapsed. But it began to drop viewers at 75%, after a stall of 2 s, and the other only at 80%. It had lost 9,600 by the end, as the other had |
 
-Sending such a viewer to the back of the same line kept only 475: those who had left still took a round. The test's first bar, 3,840, was a guess that the design missed. It is now three quarters of the room.
+All the changes together were played once on a cold **replica** with 7,000 viewers, and then 81d68029 on the same core. The compiler took over a third of its time, and both builds gave way at 50%. The new one dropped more viewers at first, and kept serving the rest.
+
+| It loses | 81d68029: p99, s | Deliveries for each ms | Dropped | Now: p99, s | Deliveries for each ms | Dropped |
+|---|---|---|---|---|---|---|
+| 50% | 3.2 | 8.1 | 2,729 | 3.4 | 9.8 | 3,978 |
+| 70% | 9.9 | 4.2 | 2,494 | 4.6 | 10.2 | 835 |
+
+Sending a viewer who is passed over to the back of the same line kept only 475: those who had left still took a round. The test's first bar, 3,840, was a guess that the design missed. It is now three quarters of the room.
 
 ## What a status costs
 
