@@ -44,6 +44,8 @@ All the changes together were played once on a cold **replica** with 7,000 viewe
 | 50% | 3.2 | 8.1 | 2,729 | 3.4 | 9.8 | 3,978 |
 | 70% | 9.9 | 4.2 | 2,494 | 4.6 | 10.2 | 835 |
 
+With 11,000 viewers that pair cannot be compared, since 81d68029 had already collapsed while it warmed up. The new build then dropped 7,304 at 50%, and still delivered 2,600 a second at 75%.
+
 Sending a viewer who is passed over to the back of the same line kept only 475: those who had left still took a round. The test's first bar, 3,840, was a guess that the design missed. It is now three quarters of the room.
 
 ## What a status costs
