@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Runs replicas on loopback, each sized for 8 GiB, until the calling script ends.
-# LANTERN names another build to run them with, and LANES how many each home has (2).
+# LANTERN names another build to run them with, and LANES how many each home has.
 
 "${LANTERN:=./lantern}" --version
 "$LANTERN" prepare 2>/dev/null || echo "No ahead-of-time cache" # Version 0.1 has none.
@@ -28,8 +28,10 @@ use_tokens_and_tls() {
 # configure REGION:REPLICAS...
 configure() {
   local region i port=$((10000 + RANDOM % 200 * 30)) # Below the ports that connections take.
+  local lanes=2 # As `lantern init` writes.
+  for region; do ((${region#*:} < 16)) || lanes=8; done
   printf '%s\n' 'cluster: bench' "auth: $auth" "client_tls: $client_tls" "peer_tls: $peer_tls" \
-    "retention: ${RETENTION:-10m}" "lanes: ${LANES:-2}" 'regions:'
+    "retention: ${RETENTION:-10m}" "lanes: ${LANES:-$lanes}" 'regions:'
   for region; do
     echo "  ${region%:*}:"
     for ((i = 0; i < ${region#*:}; i++, port += 3)); do

@@ -1,5 +1,4 @@
 cluster: bench
-lanes: 2
 auth: none
 client_tls: none
 peer_tls: none

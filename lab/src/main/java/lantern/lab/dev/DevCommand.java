@@ -10,6 +10,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,9 +59,7 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
       paramLabel = "N",
       showDefaultValue = Visibility.NEVER,
       description =
-          "Lanes in each home: 1, 2, 4 or 8. Default: those of the data, or "
-              + LaneCounts.RECOMMENDED
-              + ".")
+          "Lanes in each home: 1, 2, 4 or 8. Default: those of the data, or as init writes.")
   private Optional<Integer> lanes = Optional.empty();
 
   @Option(names = "--gateways", paramLabel = "N", description = "Gateways in each region.")
@@ -126,7 +125,8 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
     try (var folder = DevFolder.claim(plan.folder())) {
       if (fresh) folder.forgetEarlierRuns();
       folder.requireLayout(plan);
-      plan = plan.withSetting("lanes", Integer.toString(folder.settleLanes(lanes)));
+      int count = folder.settleLanes(lanes, Collections.max(plan.regions().values()));
+      plan = plan.withSetting("lanes", Integer.toString(count));
       if (auth) createKey(plan.folder().resolve(KEY_FILE));
       try (var cluster = new DevCluster(plan);
           var control = new ControlServer(cluster, port)) {

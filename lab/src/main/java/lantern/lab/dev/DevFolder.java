@@ -94,10 +94,10 @@ final class DevFolder implements AutoCloseable {
   }
 
   /** The data's count of lanes, or that of a new cluster. Data with no record of one has eight. */
-  int settleLanes(Optional<Integer> wanted) throws IOException {
+  int settleLanes(Optional<Integer> wanted, int replicas) throws IOException {
     var file = path.resolve(LANES);
     if (!Files.exists(path.resolve("data")))
-      replace(file, wanted.orElse(LaneCounts.RECOMMENDED).toString());
+      replace(file, wanted.orElse(LaneCounts.recommended(replicas)).toString());
     int found =
         Files.exists(file)
             ? Integer.parseInt(Files.readString(file).strip())

@@ -18,8 +18,8 @@ public record LaneCounts(int usual, Map<Region, Integer> exceptions, ColumnOrder
 
   public static final Set<Integer> ALLOWED = Set.of(1, 2, 4, 8);
 
-  /** What a new cluster's file is given. See journal/how-many-lanes.md. */
-  public static final int RECOMMENDED = 2;
+  /** What a new cluster of small regions is given. */
+  public static final int FEW = 2;
 
   public LaneCounts(int usual, Map<Region, Integer> exceptions) {
     this(usual, exceptions, ColumnOrder.NONE);
@@ -27,6 +27,16 @@ public record LaneCounts(int usual, Map<Region, Integer> exceptions, ColumnOrder
 
   public static LaneCounts each(int count) {
     return new LaneCounts(count, Map.of());
+  }
+
+  /**
+   * For a new cluster's file. In a large region a lane's leader and its pullers each send it to
+   * many, and half of a home is too much for a small host. See journal/how-many-lanes.md.
+   */
+  public static int recommended(int replicasInLargestRegion) {
+    return replicasInLargestRegion < Layout.DEFAULT.forwardingFrom()
+        ? FEW
+        : Topology.LANES_PER_HOME;
   }
 
   public int of(Region home) {

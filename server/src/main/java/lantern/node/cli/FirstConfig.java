@@ -1,5 +1,6 @@
 package lantern.node.cli;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +31,8 @@ final class FirstConfig {
       regions:
       """;
 
-  private final StringBuilder text =
-      new StringBuilder(
-          SETTINGS.formatted(ThreadLocalRandom.current().nextInt(), LaneCounts.RECOMMENDED));
+  private final StringBuilder text = new StringBuilder();
+  private final Map<String, Integer> countByRegion = new HashMap<>();
   private final Map<String, Integer> countByHost = new HashMap<>();
 
   private FirstConfig() {}
@@ -45,7 +45,8 @@ final class FirstConfig {
     }
     regions.forEach(value -> config.addRegion("--region", value, config::addMachines));
     pods.forEach(value -> config.addRegion("--pods", value, config::addPods));
-    return config.text.toString();
+    int lanes = LaneCounts.recommended(Collections.max(config.countByRegion.values()));
+    return SETTINGS.formatted(ThreadLocalRandom.current().nextInt(), lanes) + config.text;
   }
 
   private void addRegion(String option, String value, BiConsumer<String, String> addReplicas) {
@@ -62,7 +63,7 @@ final class FirstConfig {
   private void addMachines(String region, String hosts) {
     if (hosts.isEmpty()) throw new IllegalArgumentException("expected NAME=HOST,...");
     int number = 0;
-    for (String host : hosts.split(",", -1)) addReplica(region + "-" + ++number, host);
+    for (String host : hosts.split(",", -1)) addReplica(region, region + "-" + ++number, host);
   }
 
   private void addPods(String region, String countAndDomain) {
@@ -81,12 +82,13 @@ final class FirstConfig {
     String domain = parts.group(2) == null ? POD_DOMAIN : parts.group(2);
     for (int ordinal = 0; ordinal < Integer.parseInt(parts.group(1)); ordinal++) {
       String id = region + "-" + ordinal;
-      addReplica(id, String.join(".", id, region, domain));
+      addReplica(region, id, String.join(".", id, region, domain));
     }
   }
 
   /** Replicas that share a host get the next ports up. */
-  private void addReplica(String id, String host) {
+  private void addReplica(String region, String id, String host) {
+    countByRegion.merge(region, 1, Integer::sum);
     int offset = countByHost.merge(host, 1, Integer::sum) - 1;
     text.append(
         "    - {id: %s, client: \"%s\", peer: \"%s\", admin: \"%s\"}\n"

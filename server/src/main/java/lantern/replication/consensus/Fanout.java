@@ -11,9 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Function;
-import lantern.base.cluster.LaneCounts;
-import lantern.base.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +31,13 @@ final class Fanout {
   /** For so long, one that was late is sent to directly, and one that was slow is passed over. */
   private static final long REMEMBER_NANOS = MILLISECONDS.toNanos(3000);
 
+  /** Among 40, no replica need send more lanes than this, so being prompt earns it no more. */
+  private static final int FAIR_LANES = 2;
+
   /** Each lane's starts at another follower, so that they share the work. */
   private final List<FollowerStream> order;
 
   private final int forwardersWanted;
-  private final Teams teams;
 
   /** Each forwarder, and the followers that it passes appends on to. */
   private final Map<FollowerStream, List<FollowerStream>> shares = new LinkedHashMap<>();
@@ -59,14 +58,11 @@ final class Fanout {
     var topology = group.host.topology;
     var layout = topology.layout();
     this.forwardersWanted = streams.size() + 1 >= layout.forwardingFrom() ? layout.forwarders() : 0;
-    this.teams = group.host.teams;
     this.order = new ArrayList<>(streams);
     direct.addAll(streams);
     var lane = group.lane.id();
-    int lanes = topology.laneCounts().of(lane.home());
-    // The first two are furthest apart, since they may choose for all.
-    int place = lane.number() % 2 * lanes / 2 + lane.number() / 2;
-    Collections.rotate(order, -place * order.size() / lanes);
+    Collections.rotate(
+        order, -lane.number() * order.size() / topology.laneCounts().of(lane.home()));
   }
 
   /** An entry has committed, this long after it was written. */
@@ -99,41 +95,6 @@ final class Fanout {
       if (stream.pace().isSlow()) triedUntilNanos = nowNanos + LATE_NANOS;
     }
     deal(nowNanos);
-  }
-
-  /** In place of a review: takes another lane's tree, but for those who are late in this one. */
-  void imitate(Fanout model, long nowNanos) {
-    judge(nowNanos);
-    var theirs = model.forwarderByFollower();
-    var byId = new HashMap<ReplicaId, FollowerStream>();
-    for (var stream : order) if (mayShare(stream, nowNanos)) byId.put(stream.follower(), stream);
-    Function<FollowerStream, @Nullable FollowerStream> forwarderOf =
-        it -> mayShare(it, nowNanos) ? byId.get(theirs.get(it.follower())) : null;
-    for (var forwarder : List.copyOf(shares.keySet())) {
-      if (!forwarder.equals(forwarderOf.apply(forwarder))) dismiss(forwarder, nowNanos);
-    }
-    shares.forEach(
-        (forwarder, share) -> {
-          for (var stream : List.copyOf(share))
-            if (!forwarder.equals(forwarderOf.apply(stream))) takeOut(stream, nowNanos);
-        });
-    for (var stream : List.copyOf(direct)) {
-      if (!(forwarderOf.apply(stream) instanceof FollowerStream forwarder)) continue;
-      var share = shares.computeIfAbsent(forwarder, _ -> new ArrayList<>());
-      if (!stream.equals(forwarder)) share.add(stream);
-      direct.remove(stream);
-    }
-  }
-
-  /** A forwarder is its own. One that is sent to directly has none. */
-  private Map<ReplicaId, ReplicaId> forwarderByFollower() {
-    var forwarders = new HashMap<ReplicaId, ReplicaId>();
-    shares.forEach(
-        (forwarder, share) -> {
-          forwarders.put(forwarder.follower(), forwarder.follower());
-          share.forEach(stream -> forwarders.put(stream.follower(), forwarder.follower()));
-        });
-    return forwarders;
   }
 
   void speak(OptionalLong asOfNanos, boolean tellCommit, long nowNanos) {
@@ -173,14 +134,14 @@ final class Fanout {
     return shares.getOrDefault(forwarder, List.of()).stream().allMatch(it -> it.pace().isSlow())
         || (bestCandidate(nowNanos) instanceof FollowerStream other
             && isSteady(other, nowNanos)
-            && lanesSent(other) < fairLanes());
+            && lanesSent(other) < FAIR_LANES);
   }
 
   /** Several leaders may choose the same forwarder before any hears of the others' choice. */
   private boolean isOverloaded(FollowerStream forwarder, long nowNanos) {
-    return lanesSent(forwarder) > 2 * fairLanes() - 1
+    return lanesSent(forwarder) > FAIR_LANES + 1
         && bestCandidate(nowNanos) instanceof FollowerStream other
-        && lanesSent(other) < fairLanes();
+        && lanesSent(other) < FAIR_LANES;
   }
 
   /**
@@ -194,7 +155,7 @@ final class Fanout {
         .filter(it -> !it.isSlowByItself())
         .min(
             Comparator.comparing((FollowerStream it) -> it.pace().isSlow())
-                .thenComparing(it -> !isSteady(it, nowNanos) || lanesSent(it) >= fairLanes())
+                .thenComparing(it -> !isSteady(it, nowNanos) || lanesSent(it) >= FAIR_LANES)
                 .thenComparingInt(Fanout::lanesSent)
                 .thenComparingLong(it -> Math.max(forgottenNanos, it.pace().slowAtNanos())))
         .orElse(null);
@@ -233,11 +194,6 @@ final class Fanout {
 
   private static boolean mayShare(FollowerStream stream, long nowNanos) {
     return stream.isFit(nowNanos) && nowNanos - stream.pace().lateAtNanos() > REMEMBER_NANOS;
-  }
-
-  /** Among 40, no replica need send more lanes or teams, so being prompt earns it no more. */
-  private int fairLanes() {
-    return teams.count(_ -> true) > LaneCounts.RECOMMENDED ? 2 : 1;
   }
 
   private static int lanesSent(FollowerStream stream) {

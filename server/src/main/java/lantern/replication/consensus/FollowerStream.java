@@ -137,10 +137,6 @@ final class FollowerStream {
     return pace.isSlow() && !isForwarded && nextPosition - 1 > ack.syncedThrough();
   }
 
-  ReplicaId follower() {
-    return follower;
-  }
-
   Pace pace() {
     return pace;
   }

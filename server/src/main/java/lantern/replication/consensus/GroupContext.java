@@ -31,7 +31,6 @@ final class GroupContext {
   final Formation formation = new Formation(this);
   final CondemnedEpochs condemned = new CondemnedEpochs();
   final Tenures tenures = new Tenures(this);
-  final Teams teams = new Teams(this);
   final Fence fence;
 
   /** Only to raise the term of a recovery, and to date an epoch. It may be wrong by any amount. */
@@ -42,10 +41,7 @@ final class GroupContext {
    */
   boolean willingToLead;
 
-  /**
-   * How many lanes, or {@link Teams}, it leads or passes on. Leaders choose the forwarders that
-   * have fewest.
-   */
+  /** How many lanes it leads or passes on. Leaders choose the forwarders that have fewest. */
   int lanesSent;
 
   /** The replicas that an operator has declared gone for good. */

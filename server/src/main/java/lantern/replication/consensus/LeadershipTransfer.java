@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
 import java.util.function.Predicate;
-import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.consensus.RaftMessage.TimeoutNow;
 import lantern.replication.health.Placement;
@@ -79,10 +78,7 @@ final class LeadershipTransfer {
     boolean staying = isWilling() && group.configuration().has(host.self);
     // A handover takes as long as three commits, and publishes would not wait for it.
     if (staying && group.commitLatency.isSlow()) return null;
-    var captain = host.teams.captainOf(group);
-    boolean follows = !captain.equals(group);
-    int atOnce = follows ? LaneCounts.RECOMMENDED : group.configuration().ids().size();
-    int round = group.lane.id().number() / atOnce;
+    int round = group.lane.id().number() / group.configuration().ids().size();
     long steadyNanos = staying ? Placement.STEADY_NANOS + round * Placement.BETWEEN_LANES_NANOS : 0;
     Predicate<ReplicaId> isAble =
         id ->
@@ -90,14 +86,8 @@ final class LeadershipTransfer {
                 && group.configuration().counts(id, stream.ack().incarnation())
                 && stream.ack().syncedThrough() >= group.log.committedThrough() - 2
                 && stream.steadyNanos(nowNanos) >= steadyNanos;
+    var order = host.topology.preferenceOrder(group.configuration().ids(), group.lane.id());
     var placement = host.health.placement();
-    if (staying && follows) {
-      var theirs = captain.role().leader(nowNanos);
-      return theirs != null && isAble.test(theirs) && placement.mayBeOffered(theirs, nowNanos)
-          ? theirs
-          : null;
-    }
-    var order = group.preferenceOrder();
     var chosen =
         staying
             ? placement.betterLeader(group.lane.id().number(), order, isAble, nowNanos)

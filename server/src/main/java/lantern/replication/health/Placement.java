@@ -95,11 +95,6 @@ public final class Placement {
     return light.findFirst().map(id -> evensLeads(id) && !back.isEmpty() ? back.getFirst() : id);
   }
 
-  /** Whether a lane that could stay here may go to that neighbour. */
-  public boolean mayBeOffered(ReplicaId neighbour, long nowNanos) {
-    return !chokes.isPassedOver(neighbour, nowNanos);
-  }
-
   int duties() {
     return lanesLed + lanesPulled;
   }

@@ -70,6 +70,12 @@ class InitCommandTest {
   }
 
   @Test
+  void aClusterWithALargeRegionHasEight() {
+    assertEquals(0, init("--pods", "lisbon=3", "--pods", "sydney=16"));
+    assertEquals(8, Config.load(dir.resolve("lantern.yaml")).lanes().usual());
+  }
+
+  @Test
   void aPublicKeyReachesEveryFolder() throws IOException {
     init();
     Files.copy(dir.resolve("ca.pem"), dir.resolve("pub.pem"));

@@ -18,10 +18,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
-import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.LaneId;
-import lantern.base.cluster.Layout;
-import lantern.base.cluster.Levels;
 import lantern.base.peer.Service;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
@@ -34,7 +31,6 @@ class ForwardingTest {
   private static final int EVENT_BYTES = 4000;
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long LATE_NANOS = MILLISECONDS.toNanos(240);
-  private static final Layout TEAMS_FROM_16 = new Layout(16, 16, 3, 16, 6);
 
   private record Copy(Machine from, Machine to) {}
 
@@ -152,82 +148,23 @@ class ForwardingTest {
 
   @Test
   void theFewThatNeverPauseAreNotGivenEveryLane() {
-    var beforeTeams = new World(Settings.of(40).withLanes(8), 1);
-    var release = new Levels.Release(FeatureLevel.OLDEST, ofSeconds(12));
-    beforeTeams.machines.forEach(machine -> machine.release = release);
-    try (var _ = watch(beforeTeams.settle())) {
-      assertNoneSendsMoreOf(3, 8);
-    }
-  }
-
-  @Test
-  void norBothLanesOfAHomeOfTwo() {
-    try (var _ = start(Settings.of(40).withLanes(2))) {
-      assertNoneSendsMoreOf(1, 2);
-    }
-  }
-
-  @Test
-  void norBothTeams() {
     try (var _ = start(Settings.of(40).withLanes(8))) {
-      assertNoneSendsMoreOf(4, 8);
+      var steady = world.machines.subList(20, 24);
+      for (var machine : world.machines) if (!steady.contains(machine)) keepPausing(machine);
+      world.runFor(ofSeconds(20));
+      var senders = new ArrayList<Machine>();
+      for (var each : world.topology.lanes()) {
+        lane = each;
+        leader = world.leaders(lane).getFirst();
+        publish();
+        senders.addAll(forwarders());
+        senders.add(leader);
+      }
+      for (var machine : world.machines) {
+        int lanes = Collections.frequency(senders, machine);
+        assertTrue(lanes <= 3, machine + " sends " + lanes);
+      }
     }
-  }
-
-  private void assertNoneSendsMoreOf(int most, int lanesInAll) {
-    assertEquals(lanesInAll, world.topology.lanes().size());
-    var steady = world.machines.subList(20, 24);
-    for (var machine : world.machines) if (!steady.contains(machine)) keepPausing(machine);
-    world.runFor(ofSeconds(20));
-    var senders = new ArrayList<Machine>();
-    for (var each : world.topology.lanes()) {
-      lane = each;
-      leader = world.leaders(lane).getFirst();
-      publish();
-      senders.addAll(forwarders());
-      senders.add(leader);
-    }
-    for (var machine : world.machines) {
-      int lanes = Collections.frequency(senders, machine);
-      assertTrue(lanes <= most, machine + " sends " + lanes);
-    }
-  }
-
-  @Test
-  void aTeamHasOneLeaderAndOneTreeAlsoAfterItsLeaderHasDied() {
-    try (var _ = start(Settings.of(16).withLanes(8).with(TEAMS_FROM_16))) {
-      assertTwoTeams();
-      world.leaders(world.topology.lanes().getFirst()).getFirst().kill();
-      world.runFor(ofSeconds(5));
-      assertTwoTeams();
-    }
-  }
-
-  @Test
-  void aTeamsLaneDoesWithoutForwardersThatFreeze() {
-    try (var _ = start(Settings.of(20).withLanes(4).with(TEAMS_FROM_16))) {
-      lane = world.topology.lanes().getLast();
-      leader = world.leaders(lane).getFirst();
-      publish();
-      var frozen = forwarders();
-      frozen.forEach(machine -> machine.process.pause());
-      assertTrue(publish().toMillis() < 80);
-    }
-  }
-
-  private void assertTwoTeams() {
-    var leaders = new ArrayList<Machine>();
-    var trees = new ArrayList<Set<Copy>>();
-    for (var each : world.topology.lanes()) {
-      lane = each;
-      leader = world.leaders(lane).getFirst();
-      publish();
-      leaders.add(leader);
-      trees.add(Set.copyOf(copies));
-      assertEquals(leaders.get(lane.number() % 2), leader);
-      assertEquals(trees.get(lane.number() % 2), trees.getLast());
-    }
-    assertEquals(2, Set.copyOf(leaders).size());
   }
 
   /** For 20 to 80 ms, about twice a second. */
@@ -274,11 +211,7 @@ class ForwardingTest {
   }
 
   private World start(Settings settings) {
-    return watch(World.running(settings, 1));
-  }
-
-  private World watch(World running) {
-    world = running.runFor(ofSeconds(5));
+    world = World.running(settings, 1).runFor(ofSeconds(5));
     lane = world.topology.lanes().getFirst();
     leader = world.leaders(lane).getFirst();
     world.watchers.add(
