@@ -15,7 +15,8 @@ The share of time for which the core thread waits for a processor that the proce
 | Idle time of the process's processors, from `/proc/stat` | Not built. It needs the affinity list, and says nothing under a quota |
 | The smaller of the wait and the unused share | Built first. A simulated host of one core, 87% busy, then seemed to withhold all the rest, and so told its neighbours that it had no time for viewers |
 | That, with the square of the busy share taken off the run queue's figure | Of 20 well hosts on real processes, 45 to 86% busy, one read 2% and the others 0. Hosts that lost 50 to 75% read 47 to 78%. But a replica of two cores, each shared with three busy loops, read only 21 to 33%, which is at the limit. It read at most 3% when cold or calm, and 1 to 8% beside one loop |
-| That, with the run queue's part doubled | Kept |
+| That, with the run queue's part doubled | Withdrawn after [a run on 40 hosts](#on-40-real-hosts) |
+| That part weighted by the square of the unused share over the used one, at most 2 | Kept. It was fitted to that run's figures |
 
 The neighbours still matter in one way. Duties move only if a quarter of them are on far better hosts, so nothing moves when all are slow.
 
@@ -33,6 +34,16 @@ The neighbours still matter in one way. Duties move only if a quarter of them ar
 | | Later | 16 of 16, after 0.4 to 0.6 s | | 2.62 s | | 0 | 48,781 |
 
 No well host sent a viewer away. `wander` got worse, which led to [more patience](one-rule-sends-viewers-away.md).
+
+## On 40 real hosts
+
+One run of `noisy.yaml`, with two lanes, before the run queue's part had any weight, and before viewers were kept for a second more.
+
+- All ten starved hosts were sick within 0.7 s, or already were. They were using 0.33 to 0.43 of their processors.
+- Well hosts were called starved 19 times in 200 s, at 27 to 38%. In three of these other tenants stole 0.7 core or more. The rest were using 0.54 to 0.83 of their processors, and the network's tunnel competed for what was left.
+- Nine of those fell within 31 s, while one lane changed its leader ten times. We infer that the lead went round for that reason, which the measure was meant to prevent.
+
+The wrong guess was that a replica's own work all shows in its own processor time. A leader that sends 100 to 400 MB/s through a tunnel makes work for another process. The two kinds of host differ in how much they get, so the weight falls steeply with that. For a host that uses 0.575 and waits 70% of the time, the figure falls from 37% to 20%.
 
 ## Publishes
 

@@ -20,7 +20,8 @@ The simulated scene is `eight-quarter` at scale 8 with 12 s of noise, on one see
 | A quota for the time since the last tick, 0.5 ms for an arrival, and [a better figure for spare time](a-host-is-judged-by-what-it-withholds.md) | Simulated | 2.7 s, with 3,776 sent away and 128 timed out. Well hosts had 0.54 s |
 | At most a quarter unready | Six real replicas, `quarter` | One starved host took the only place. The other stayed ready, and its viewers were 19 s late. So half may now be unready, if they are starved |
 | Viewers go at 300 ms over the usual lag | Sixteen real replicas, `wander` | 2.6 s, with 48,781 sent away. 0.7.0 sent none away in its turn, and had 1.0 s |
-| A starved host is unready at 300 ms, and bears 1 s more before any go | | Kept. RESULT |
+| A starved host is unready at 300 ms, and bears 1 s more before any go | Six real replicas, `rivals` | 0.5 s, and none was sent away. It had no control, and other work shared three of its cores |
+| Every host bears that second | Forty real hosts, before either change | Three hosts with no busy loops sent away 2,200 to 3,500 each, as they handed over a duty. Kept |
 
 ## Wrong guesses
 

@@ -436,7 +436,6 @@ public final class Health implements Endpoint {
     var trouble =
         new Shedding.Trouble(
             isUnready ? judge.lateNanos() : 0,
-            judge.wasStarvedLately(nowNanos),
             isOvertaken,
             isUnready || (isSick() && judge.isSlow()));
     dismissals =

@@ -17,7 +17,7 @@ final class ProcessorWatch {
   /** A timer meets only some of the short stops, so each that it meets stands for this many. */
   private static final int STOPS_FOR_EACH_SEEN = 4;
 
-  /** The core thread sleeps much and is woken first, so it waits less than the port's threads. */
+  /** The core thread sleeps much and is woken first, so other threads wait up to this much more. */
   private static final int WAITS_FOR_EACH_QUEUED = 2;
 
   /** A longer pause counts as this long, since it says little of what follows. */
@@ -72,8 +72,9 @@ final class ProcessorWatch {
       double busy = Math.min(1, (double) spentNanos / use.processors() / spanNanos);
       // By the law of a single queue, its own threads wait for each other about this often.
       double behindItself = busy * busy;
-      double behindOthers =
-          WAITS_FOR_EACH_QUEUED * Math.max(0, (double) behindNanos / spanNanos - behindItself);
+      // A replica that gets most of its processors waits for its own packets, not for a rival.
+      double weight = Math.min(WAITS_FOR_EACH_QUEUED, Math.pow((1 - busy) / busy, 2));
+      double behindOthers = weight * Math.max(0, (double) behindNanos / spanNanos - behindItself);
       double share = Math.min((double) stoppedNanos / spanNanos + behindOthers, 1 - busy);
       long countedNanos = Math.min(spanNanos, LONGEST_SPAN_NANOS);
       withheld.note((long) (SECOND_NANOS * share), countedNanos);

@@ -1,6 +1,5 @@
 package lantern.replication.health;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.OptionalLong;
@@ -15,10 +14,10 @@ final class Shedding {
   private static final long ALL_IN_A_SECOND_NANOS = SECONDS.toNanos(1);
 
   /**
-   * A starved host is this much later for its stops alone. Closing its viewers would take it
-   * seconds, so it does that only if it cannot keep up at all.
+   * A host's stops, or a duty that it is handing over, may explain this much lag over the limit.
+   * Closing its viewers would delay them for longer.
    */
-  private static final long BORNE_WHILE_STARVED_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long BORNE_NANOS = SECONDS.toNanos(1);
 
   /** Few enough for one neighbour to take, since no more may have room on their disks. */
   private static final int OVERTAKEN_PER_SECOND = 500;
@@ -31,7 +30,7 @@ final class Shedding {
    * @param isOvertaken a lane has stopped here for want of room, and goes on at a neighbour
    * @param isSlow it would hold up the publishes that it passes on
    */
-  record Trouble(long lateNanos, boolean isStarved, boolean isOvertaken, boolean isSlow) {}
+  record Trouble(long lateNanos, boolean isOvertaken, boolean isSlow) {}
 
   private final Evening evening = new Evening();
   private long eveningPerSecond;
@@ -59,8 +58,7 @@ final class Shedding {
       evenAtNanos = nowNanos + SECONDS.toNanos(1);
       eveningPerSecond = evening.toSendAway(viewers, mean, replicas);
     }
-    long borneNanos = trouble.isStarved ? BORNE_WHILE_STARVED_NANOS : 0;
-    long lateNanos = Math.clamp(trouble.lateNanos - borneNanos, 0, ALL_IN_A_SECOND_NANOS);
+    long lateNanos = Math.clamp(trouble.lateNanos - BORNE_NANOS, 0, ALL_IN_A_SECOND_NANOS);
     viewersAtFirst = lateNanos > 0 ? Math.max(viewersAtFirst, Math.max(1, viewers)) : 0;
     long forLag = Math.ceilDiv(viewersAtFirst * lateNanos, ALL_IN_A_SECOND_NANOS);
     long forTrouble = Math.max(forLag, trouble.isOvertaken ? OVERTAKEN_PER_SECOND : 0);

@@ -15,8 +15,15 @@ class ProcessorWatchTest implements ProcessorUse {
 
   @Test
   void rivalsShowInTheRunQueueThoughEveryTimerIsOnTime() {
-    play(0, 0.7, 0.2, 0.35);
-    assertShares(0.455, 0);
+    play(0, 0.6, 0.2, 0.35);
+    assertShares(0.52, 0);
+  }
+
+  /** Real leaders had about so much, on hosts whose network is a tunnel on the same processors. */
+  @Test
+  void aWaitOfAReplicaThatGetsMostOfItsProcessorsCountsForLess() {
+    play(0, 1.15, 0.3, 0.7);
+    assertShares(0.2, 500);
   }
 
   @Test

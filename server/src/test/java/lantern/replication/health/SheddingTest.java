@@ -10,20 +10,17 @@ import org.junit.jupiter.api.Test;
 
 class SheddingTest {
   private final Shedding shedding = new Shedding(0);
-  private boolean isStarved;
 
   @Test
   void viewersGoInProportionToTheirLagAndStayOnceItHasAnswered() {
-    assertEquals(new Dismissals(1000, false, true), whenLate(100, 10_000, 15_000));
-    assertEquals(2000, whenLate(200, 8000, 15_000).viewersPerSecond());
+    assertEquals(new Dismissals(1000, false, true), whenLate(1100, 10_000, 15_000));
+    assertEquals(2000, whenLate(1200, 8000, 15_000).viewersPerSecond());
     assertEquals(0, whenLate(0, 7000, 15_000).viewersPerSecond());
   }
 
   @Test
-  void aStarvedHostKeepsThemWhileItsStopsExplainTheirLag() {
-    isStarved = true;
+  void theyStayThroughTheFirstSecondOverTheLimit() {
     assertEquals(new Dismissals(0, true, true), whenLate(1000, 10_000, 15_000));
-    assertEquals(1000, whenLate(1100, 10_000, 15_000).viewersPerSecond());
   }
 
   @Test
@@ -44,12 +41,12 @@ class SheddingTest {
   }
 
   private Dismissals whenLate(long millis, long viewers, int arrivals) {
-    var trouble = new Shedding.Trouble(MILLISECONDS.toNanos(millis), isStarved, false, true);
+    var trouble = new Shedding.Trouble(MILLISECONDS.toNanos(millis), false, true);
     return shedding.decide(trouble, viewers, OptionalLong.empty(), 40, arrivals, 0);
   }
 
   private Dismissals whenWell(OptionalLong mean, int second) {
-    var none = new Shedding.Trouble(0, false, false, false);
+    var none = new Shedding.Trouble(0, false, false);
     return shedding.decide(none, 300, mean, 3, 1000, SECONDS.toNanos(second));
   }
 }
