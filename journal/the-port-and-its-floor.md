@@ -48,7 +48,14 @@ The first two rows ran in one process, which changed its way every 100 ms and co
 
 In the first profile, the publishers' thread was idle. A connection moved there only if its first request was a `POST`, and the generator keeps its connections open with a `GET` until the run begins. A proxy's pooled connections do the same to real publishers. Each publish then waited behind every delivery, and shared a thread with storms. That held for every benchmark whose viewers took over 2 s to connect, since 7b02bf7a.
 
-A connection now moves at any `POST` that finds it idle.
+A connection now moves at any `POST` that finds it idle. That costs a calm replica a third thread's wake-ups. With 1,500 publishes a second, in turns, and with all else that had changed by then:
+
+| | The viewers' threads, ms a second | The publishers' | All | Wake-ups |
+|---|---|---|---|---|
+| Before | 567, 670 | 2, 2 | 569, 672 | 1,270, 1,160 |
+| After | 524, 522 | 108, 110 | 632, 632 | 1,560, 1,550 |
+
+So no saving shows in the calm port as a whole.
 
 ## A thread that never looked up
 
