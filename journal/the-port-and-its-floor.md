@@ -92,6 +92,20 @@ The p99 hardly rose with the load, and was three times the median. So episodes s
 
 The markings are a count, and the times are within that machine's noise. An idle viewer took 6.2, 6.3 and 9.4 KiB. `Heap` sets that ratio only in a small cluster with a large limit on its heap. A large cluster's heap starts at a gibibyte already.
 
+## Beside NATS and Nchan
+
+**Lantern's half of the three rounds is missing, so no goal against the peers is shown.** Two changes had each added `lanes` to the benchmark's config file, and Lantern did not start with it. We had not tried `bench/compare` after changing that file, and no time was left for another run. The file is mended.
+
+The peers' half ran on a quiet machine of 32 cores, four comparisons at a time, with NATS 2.9.10. Cells list the rounds. Other tenants took much of the machine in the first round of NATS on `wide` and `mixed`.
+
+| | Ceiling, thousands a second: NATS | Nchan | µs a delivery: NATS | Nchan |
+|---|---|---|---|---|
+| `wide` | 20, 69, 70 | 48, 57, 47 | 49, 45, 43 | 62, 57, 64 |
+| `mixed` | 17, 59, 78 | 34, 48, 48, with gaps | 46, 38, 37 | 47, 45, 47 |
+| `hot` | Not searched: its p99 was over 180 ms at the lowest rate | 163, 164, 117 | 21, 21, 22 | 13, 13, 14 |
+
+So the goals ask for about 87,000 on `wide`, 120,000 to 160,000 on `mixed` and 330,000 on `hot`. The turns above are no ramp, and ran at another time. With the shipped linger and no bursts, their p99 was under 100 ms in 10 of 24 on `mixed`, in 9 of 12 on `hot` at 160,000 or 800,000, and in 1 of 12 on `wide`. With bursts, short slices and a linger of 35 ms, `wide` passed 5 of 12.
+
 ## Readiness checks
 
 Each check woke the JDK's dispatcher twice, a virtual thread twice, and the core thread for a whole report. Three idle replicas took 44 checks a second, side by side.
