@@ -10,6 +10,7 @@ import lantern.base.log.LogId;
 import lantern.base.meter.Streak;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
+import lantern.replication.health.Health;
 import lantern.replication.relay.message.LaneStatus.Fitness;
 import lantern.replication.relay.message.RelayMessage;
 import lantern.replication.relay.message.RelayMessage.Flow;
@@ -36,6 +37,7 @@ public final class Copier {
 
   private final LocalLane localLane;
   private final HomeLanes home;
+  private final Health health;
   private final CopyTree tree;
   private final long windowBytes;
   private final RelayCounters tally = new RelayCounters();
@@ -73,6 +75,7 @@ public final class Copier {
   public Copier(RelayContext context, LocalLane localLane, long nowNanos) {
     this.localLane = localLane;
     this.home = context.home();
+    this.health = context.neighbourhood().health();
     this.tree = new CopyTree(localLane);
     this.windowBytes =
         context
@@ -150,7 +153,9 @@ public final class Copier {
     var source = puller == null ? peers.bridge() : puller;
     if (source != null && !isShunned(source) && !hasNothingToGive(source)) {
       var forwarder = tree.forwarder(source, peers, ownTurn, nowNanos);
-      return forwarder == null || isShunned(forwarder) ? source : forwarder;
+      if (forwarder == null || isShunned(forwarder)) return source;
+      health.watch(forwarder.id(), nowNanos);
+      return forwarder;
     }
     var other = aheadOrPresent(peers);
     boolean doesBetter =

@@ -4,24 +4,32 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
 import lantern.replication.relay.message.LaneStatus.Fitness;
+import lantern.replication.relay.state.LaneRate;
 import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.Peer;
 import lantern.replication.relay.state.Peers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * While a lane has a backlog, a few keepers pass it on to the rest, so that the puller's network
- * does not set the pace. Live entries come straight from the puller, which is quicker.
+ * While a lane is heavy or has a backlog, a few keepers pass it on to the rest, so that the
+ * puller's network does not set the pace. A light lane comes straight from the puller, which is
+ * quicker.
  */
 final class CopyTree {
   private static final int FORWARDERS = 3;
   private static final long BACKLOG_NANOS = SECONDS.toNanos(3);
 
+  /** Nine copies of more would be as much as a replica sends to its viewers. */
+  private static final long HEAVY_BYTES_PER_SECOND = 1_000_000;
+
   private final LocalLane localLane;
+  private final LaneRate rate;
+  private boolean isHeavy;
   private boolean hasBacklog;
 
   CopyTree(LocalLane localLane) {
     this.localLane = localLane;
+    this.rate = new LaneRate(localLane);
   }
 
   /**
@@ -29,10 +37,13 @@ final class CopyTree {
    * succession, so copies form no loop.
    */
   @Nullable Peer forwarder(Peer puller, Peers peers, int ownTurn, long nowNanos) {
+    if (ownTurn < FORWARDERS) return null;
+    rate.update();
+    isHeavy = rate.bytesPerSecond() > HEAVY_BYTES_PER_SECOND / (isHeavy ? 2 : 1);
     long lagNanos = nowNanos - localLane.lane().asOfNanos().orElse(nowNanos);
     hasBacklog = lagNanos > (hasBacklog ? BACKLOG_NANOS / 3 : BACKLOG_NANOS);
     var epoch = localLane.mark().epoch();
-    if (!hasBacklog || !puller.status().mark().epoch().equals(epoch)) return null;
+    if (!(hasBacklog || isHeavy) || !puller.status().mark().epoch().equals(epoch)) return null;
     var forwarders =
         peers.all().stream()
             .filter(it -> it.status().turn() < ownTurn && follows(it, puller))

@@ -227,6 +227,12 @@ public final class Intake {
     }
     bulletins.add(ownBulletin(peers, nowNanos));
     if (bulletins.isOutranked(context.self(), nowNanos)) reunitedAtNanos = nowNanos + REUNION_NANOS;
+    else if (nowNanos < reunitedAtNanos && hasMetOtherSide(peers)) reunitedAtNanos = nowNanos;
+  }
+
+  /** The other puller may be resigning to this one, which must then be ready to pull. */
+  private boolean hasMetOtherSide(Peers peers) {
+    return peers.puller() != null || context.neighbourhood().silent().isEmpty();
   }
 
   /**
