@@ -133,7 +133,6 @@ final class PlanCodec {
     out.list(
         plan.probes(),
         it -> write(write(out.int64(it.id()), it.from()), it.to()).number(it.bytes()));
-    if (plan.splits().isEmpty()) return;
     out.list(
         plan.splits(),
         it -> {
