@@ -336,13 +336,13 @@ final class LaneRelay implements Children.Host {
     repair.turn(nowNanos);
   }
 
-  void tick(long nowNanos) {
+  void tick(boolean isFenced, long nowNanos) {
     var neighbourhood = context.neighbourhood();
     peers = Peers.of(context.self(), localLane.id(), neighbourhood.heard());
     copier.heed(homeEpoch(nowNanos));
     deadEpoch.review(localLane, peers, neighbourhood.heard(), nowNanos);
     var formerPuller = succession.puller();
-    if (!isKept()) succession.observe(peers);
+    if (!isKept() || isFenced) succession.observe(peers);
     else if (neighbourhood.isSettled()) reviewDuty(nowNanos);
     if (!Objects.equals(formerPuller, succession.puller())) children.announce();
     standIn.review(isTakenIn() && !hasDuty() ? peers.puller() : null, localLane.position());

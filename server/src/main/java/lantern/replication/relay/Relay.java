@@ -79,6 +79,7 @@ public final class Relay implements Endpoint, Wan.Listener {
 
   private final Set<ReplicaId> reached = new HashSet<>();
   private final Streak draining = new Streak();
+  private boolean isFenced;
   private long tickAtNanos;
   private long spreadAtNanos;
   private long lanesDueNanos = Long.MAX_VALUE;
@@ -269,6 +270,11 @@ public final class Relay implements Endpoint, Wan.Listener {
     return false;
   }
 
+  /** A fenced replica hears nobody, but is no side of a split, so it claims no lane. */
+  public void setFenced(boolean isFenced) {
+    this.isFenced = isFenced;
+  }
+
   /** Starts handing this replica's pulling and serving to its neighbours. */
   public void drain(long nowNanos) {
     draining.note(true, nowNanos);
@@ -368,7 +374,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     neighbourhood.tick(nowNanos);
     roundTrips.tick(neighbourhood.heard(), nowNanos);
     if (neighbourhood.hasLostAt(nowNanos)) for (var lane : lanes) lane.children().announce();
-    for (var lane : lanes) lane.tick(nowNanos);
+    for (var lane : lanes) lane.tick(isFenced, nowNanos);
     stirred.addAll(lanes);
     neighbourhood.health().setLanesPulled((int) lanes.stream().filter(LaneRelay::pullsIn).count());
     if (context.topology().regions().size() > 1)
