@@ -25,11 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Pulls a lane from a neighbour, and knows whether this replica is level with them. */
 public final class Copier {
-  private static final long EIGHTH_WINDOW_BYTES = 1 << 20;
-
-  /** A sender may have to queue this much for each of a lane's keepers. */
-  private static final long MAX_WINDOW_BYTES = 4 << 20;
-
   private static final long STALL_NANOS = SECONDS.toNanos(3);
   private static final long SHUN_NANOS = SECONDS.toNanos(10);
   private static final long LEVEL_WITHIN_NANOS = SECONDS.toNanos(2);
@@ -39,7 +34,7 @@ public final class Copier {
   private final HomeLanes home;
   private final Health health;
   private final CopyTree tree;
-  private final long windowBytes;
+  private final long maxWindowBytes;
   private final RelayCounters tally = new RelayCounters();
   private final Streak owed = new Streak();
 
@@ -50,6 +45,7 @@ public final class Copier {
   private final Map<ReplicaId, Long> shunnedUntilNanos = new HashMap<>();
 
   private @Nullable CopyReceiver inlet;
+  private CopyWindow window;
   private long inletFromPosition;
   private boolean isSourceInOwnEpoch;
 
@@ -77,10 +73,8 @@ public final class Copier {
     this.home = context.home();
     this.health = context.neighbourhood().health();
     this.tree = new CopyTree(localLane);
-    this.windowBytes =
-        context
-            .reserve()
-            .fitInHeap(Math.min(MAX_WINDOW_BYTES, localLane.weight() * EIGHTH_WINDOW_BYTES));
+    this.maxWindowBytes = context.reserve().fitInHeap(CopyWindow.maxBytes(localLane.weight()));
+    this.window = new CopyWindow(maxWindowBytes);
     this.targetAtNanos = nowNanos;
     this.reachedAsOfNanos = nowNanos - LEVEL_WITHIN_NANOS;
   }
@@ -185,11 +179,13 @@ public final class Copier {
     if (witnessing.holds()) return;
     if (inlet != null && inlet.isOver()) noteEnd(source, nowNanos);
     if (inlet == null) {
-      inlet = new CopyReceiver(source.link(), localLane, tally, windowBytes, nowNanos);
+      window = new CopyWindow(maxWindowBytes);
+      inlet =
+          new CopyReceiver(source.link(), localLane, tally, window.bytes(0, nowNanos), nowNanos);
       inletFromPosition = localLane.position();
     }
     inlet.store(nowNanos);
-    inlet.grant(windowBytes, nowNanos);
+    grant(inlet, nowNanos);
     if (localLane.position() != inletFromPosition) fruitless.reset();
     if (owed.note(hasMore(source) && !willServeLater(source), nowNanos)
             .hasLasted(STALL_NANOS, nowNanos)
@@ -204,8 +200,12 @@ public final class Copier {
   public long turn(long nowNanos) {
     if (inlet == null) return Long.MAX_VALUE;
     inlet.store(nowNanos);
-    inlet.grant(windowBytes, nowNanos);
+    grant(inlet, nowNanos);
     return inlet.waitsForIndex() ? nowNanos + RelayTiming.RETRY_NANOS : Long.MAX_VALUE;
+  }
+
+  private void grant(CopyReceiver inlet, long nowNanos) {
+    inlet.grant(window.bytes(inlet.takenBytes(), nowNanos), nowNanos);
   }
 
   /** A copy that this replica had no room for is not the neighbour's failure. */
@@ -254,7 +254,7 @@ public final class Copier {
       localLane.dispute();
     } else {
       inlet.receive(flow, nowNanos);
-      inlet.grant(windowBytes, nowNanos);
+      grant(inlet, nowNanos);
     }
   }
 
