@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * them on to its share of the other followers, as in PigPaxos. Acknowledgements come straight back,
  * so a forwarder can delay an entry and do nothing worse: a follower whose acknowledgement is late
  * is sent it directly.
+ *
+ * <p>A heavy lane cannot afford that. Its followers are late together when hosts are short, and
+ * each further copy would make all of them later. So it changes their forwarders, and sends an
+ * entry again only if its way is broken.
  */
 final class Fanout {
   /** An acknowledgement is slow after a few times the usual wait for a majority, or this. */
@@ -34,10 +38,15 @@ final class Fanout {
   /** Among 40, no replica need send more lanes than this, so being prompt earns it no more. */
   private static final int FAIR_LANES = 2;
 
+  private static final long WEIGH_NANOS = MILLISECONDS.toNanos(1000);
+
   /** Each lane's starts at another follower, so that they share the work. */
   private final List<FollowerStream> order;
 
   private final int forwardersWanted;
+
+  /** A lane that writes a large batch's worth within a second is heavy for a while. */
+  private final int heavyBytes;
 
   /** Each forwarder, and the followers that it passes appends on to. */
   private final Map<FollowerStream, List<FollowerStream>> shares = new LinkedHashMap<>();
@@ -48,6 +57,9 @@ final class Fanout {
   /** For each follower, the forwarder under which it was last late, which may not reach it. */
   private final Map<FollowerStream, FollowerStream> failedForwarders = new HashMap<>();
 
+  private long weighedBytes;
+  private long weighedUntilNanos = Long.MIN_VALUE;
+  private long heavyUntilNanos = Long.MIN_VALUE;
   private long usualCommitNanos;
   private long lastCommitNanos;
 
@@ -58,11 +70,29 @@ final class Fanout {
     var topology = group.host.topology;
     var layout = topology.layout();
     this.forwardersWanted = streams.size() + 1 >= layout.forwardingFrom() ? layout.forwarders() : 0;
+    this.heavyBytes = layout.overlapFromBytes();
     this.order = new ArrayList<>(streams);
     direct.addAll(streams);
     var lane = group.lane.id();
     Collections.rotate(
         order, -lane.number() * order.size() / topology.laneCounts().of(lane.home()));
+  }
+
+  /** Call it before the entry is sent. A new leader's first batch may be its largest. */
+  void noteEntry(int bytes, long nowNanos) {
+    if (nowNanos >= weighedUntilNanos) {
+      weighedUntilNanos = nowNanos + WEIGH_NANOS;
+      weighedBytes = 0;
+    }
+    weighedBytes += bytes;
+    if (weighedBytes < heavyBytes) return;
+    boolean wasHeavy = isHeavy(nowNanos);
+    heavyUntilNanos = nowNanos + REMEMBER_NANOS;
+    if (!wasHeavy) review(nowNanos);
+  }
+
+  private boolean isHeavy(long nowNanos) {
+    return nowNanos < heavyUntilNanos;
   }
 
   /** An entry has committed, this long after it was written. */
@@ -89,6 +119,7 @@ final class Fanout {
     }
     while (shares.size() < forwardersWanted
         && bestCandidate(nowNanos) instanceof FollowerStream stream) {
+      if (isHeavy(nowNanos)) stream.release();
       takeOut(stream, nowNanos);
       direct.remove(stream);
       shares.put(stream, new ArrayList<>());
@@ -179,8 +210,9 @@ final class Fanout {
   }
 
   private void dismiss(FollowerStream forwarder, long nowNanos) {
+    boolean willPassOn = isHeavy(nowNanos) && forwarder.isFlowing() && forwarder.isAlive(nowNanos);
     for (var stream : shares.getOrDefault(forwarder, List.of())) {
-      stream.recall(nowNanos);
+      if (!willPassOn) stream.recall(nowNanos);
       direct.add(stream);
     }
     shares.remove(forwarder);
@@ -192,7 +224,9 @@ final class Fanout {
     stream.recall(nowNanos);
   }
 
-  private static boolean mayShare(FollowerStream stream, long nowNanos) {
+  private boolean mayShare(FollowerStream stream, long nowNanos) {
+    if (isHeavy(nowNanos))
+      return stream.isFlowing() && !(stream.isOutOfReach(nowNanos) && stream.isAlive(nowNanos));
     return stream.isFit(nowNanos) && nowNanos - stream.pace().lateAtNanos() > REMEMBER_NANOS;
   }
 
@@ -205,7 +239,7 @@ final class Fanout {
   }
 
   /** One that is sick, starting or stopping says that it is unwilling to lead. */
-  private static boolean mayForward(FollowerStream stream, long nowNanos) {
-    return mayShare(stream, nowNanos) && stream.ack().willingToLead();
+  private boolean mayForward(FollowerStream stream, long nowNanos) {
+    return mayShare(stream, nowNanos) && stream.isFit(nowNanos) && stream.ack().willingToLead();
   }
 }

@@ -78,6 +78,11 @@ final class FollowerStream {
       long next = Math.clamp(ack.nextPosition(), 1, log.last().position() + 1);
       if (next != nextPosition && log.recent(next - 1).isPresent()) sendAtNanos = nowNanos;
       nextPosition = next;
+    } else if (!flowing) {
+      // What was still on its way has filled the gap.
+      nextPosition =
+          Math.clamp(
+              ack.nextPosition(), nextPosition, Math.max(nextPosition, log.last().position() + 1));
     }
     isStuck = !ack.inStep() && !this.ack.inStep() && ack.nextPosition() == this.ack.nextPosition();
     flowing = ack.inStep();
@@ -132,6 +137,21 @@ final class FollowerStream {
     return isFit(nowNanos) && ack.willingToLead() ? nowNanos - fitSinceNanos : -1;
   }
 
+  /** It has refused nothing, though it may be far too slow to count as fit. */
+  boolean isFlowing() {
+    return flowing && link != null && link.isUp();
+  }
+
+  /** Its process runs, whether or not appends reach it. */
+  boolean isAlive(long nowNanos) {
+    return group.host.health.isHeard(follower, nowNanos);
+  }
+
+  /** It has acknowledged nothing for so long that what it was sent cannot just be slow. */
+  boolean isOutOfReach(long nowNanos) {
+    return nowNanos - heardAtNanos > SILENT_NANOS;
+  }
+
   /** It is slow to answer what it was sent directly, so no forwarder is to blame. */
   boolean isSlowByItself() {
     return pace.isSlow() && !isForwarded && nextPosition - 1 > ack.syncedThrough();
@@ -150,6 +170,11 @@ final class FollowerStream {
     isForwarded = false;
     nextPosition = Math.clamp(ack.nextPosition(), 1, nextPosition);
     sendAtNanos = nowNanos;
+  }
+
+  /** Lets the next append go another way, and leaves what is on its way to arrive. */
+  void release() {
+    isForwarded = false;
   }
 
   /**
@@ -176,8 +201,13 @@ final class FollowerStream {
         && (isForwarded || nextPosition <= log.last().position())
         && forwarder.flowing
         && nextPosition == forwarder.nextPosition
-        && others == forwarder.others
+        && (others == forwarder.others || (isAmple() && forwarder.isAmple()))
         && mayStop == forwarder.mayStop;
+  }
+
+  /** One voter more or less changes nothing for the follower. */
+  private boolean isAmple() {
+    return others > group.configuration().majority();
   }
 
   private void noteSent(Append append, long nowNanos) {

@@ -46,6 +46,12 @@ final class Sequencer {
   private static final long PREPARE_NANOS = MILLISECONDS.toNanos(100);
 
   /**
+   * The same once a batch has missed a deadline. The next would otherwise begin with proposals as
+   * old, and a slow leader with a long queue would write none.
+   */
+  private static final long SECOND_TRY_NANOS = MILLISECONDS.toNanos(1000);
+
+  /**
    * @param after the log's last entry when it was begun
    * @param overlaps it is large enough not to wait for that to commit
    */
@@ -166,7 +172,12 @@ final class Sequencer {
     if (!isStuck && nowNanos <= firstDeadlineNanos) return;
     Predicate<Proposal> isLate = proposal -> nowNanos + PREPARE_NANOS > proposal.deadlineNanos;
     var beingPrepared = preparing == null ? List.<Proposal>of() : proposalsIn(preparing.places);
-    if (isStuck || beingPrepared.stream().anyMatch(isLate)) abandonBatch();
+    if (beingPrepared.stream().anyMatch(isLate)) {
+      abandonBatch();
+      isLate = proposal -> nowNanos + SECOND_TRY_NANOS > proposal.deadlineNanos;
+    } else if (isStuck) {
+      abandonBatch();
+    }
     firstDeadlineNanos = nowNanos + PREPARE_NANOS;
     boolean isDamaged = lane.log().damagedPosition().isPresent() && lane.asOfNanos().isEmpty();
     var why = isHomeLost || isDamaged ? Refused.HOME_UNREACHABLE : Refused.OVERLOADED;
