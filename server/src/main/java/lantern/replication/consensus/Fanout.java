@@ -38,15 +38,11 @@ final class Fanout {
   /** Among 40, no replica need send more lanes than this, so being prompt earns it no more. */
   private static final int FAIR_LANES = 2;
 
-  private static final long WEIGH_NANOS = MILLISECONDS.toNanos(1000);
-
   /** Each lane's starts at another follower, so that they share the work. */
   private final List<FollowerStream> order;
 
   private final int forwardersWanted;
-
-  /** A lane that writes a large batch's worth within a second is heavy for a while. */
-  private final int heavyBytes;
+  private final Weight weight;
 
   /** Each forwarder, and the followers that it passes appends on to. */
   private final Map<FollowerStream, List<FollowerStream>> shares = new LinkedHashMap<>();
@@ -57,9 +53,6 @@ final class Fanout {
   /** For each follower, the forwarder under which it was last late, which may not reach it. */
   private final Map<FollowerStream, FollowerStream> failedForwarders = new HashMap<>();
 
-  private long weighedBytes;
-  private long weighedUntilNanos = Long.MIN_VALUE;
-  private long heavyUntilNanos = Long.MIN_VALUE;
   private long usualCommitNanos;
   private long lastCommitNanos;
 
@@ -70,7 +63,7 @@ final class Fanout {
     var topology = group.host.topology;
     var layout = topology.layout();
     this.forwardersWanted = streams.size() + 1 >= layout.forwardingFrom() ? layout.forwarders() : 0;
-    this.heavyBytes = layout.overlapFromBytes();
+    this.weight = group.weight;
     this.order = new ArrayList<>(streams);
     direct.addAll(streams);
     var lane = group.lane.id();
@@ -80,19 +73,9 @@ final class Fanout {
 
   /** Call it before the entry is sent. A new leader's first batch may be its largest. */
   void noteEntry(int bytes, long nowNanos) {
-    if (nowNanos >= weighedUntilNanos) {
-      weighedUntilNanos = nowNanos + WEIGH_NANOS;
-      weighedBytes = 0;
-    }
-    weighedBytes += bytes;
-    if (weighedBytes < heavyBytes) return;
-    boolean wasHeavy = isHeavy(nowNanos);
-    heavyUntilNanos = nowNanos + REMEMBER_NANOS;
-    if (!wasHeavy) review(nowNanos);
-  }
-
-  private boolean isHeavy(long nowNanos) {
-    return nowNanos < heavyUntilNanos;
+    boolean wasHeavy = weight.isHeavy(nowNanos);
+    weight.add(bytes, nowNanos);
+    if (!wasHeavy && weight.isHeavy(nowNanos)) review(nowNanos);
   }
 
   /** An entry has committed, this long after it was written. */
@@ -119,7 +102,7 @@ final class Fanout {
     }
     while (shares.size() < forwardersWanted
         && bestCandidate(nowNanos) instanceof FollowerStream stream) {
-      if (isHeavy(nowNanos)) stream.release();
+      if (weight.isHeavy(nowNanos)) stream.release();
       takeOut(stream, nowNanos);
       direct.remove(stream);
       shares.put(stream, new ArrayList<>());
@@ -210,7 +193,8 @@ final class Fanout {
   }
 
   private void dismiss(FollowerStream forwarder, long nowNanos) {
-    boolean willPassOn = isHeavy(nowNanos) && forwarder.isFlowing() && forwarder.isAlive(nowNanos);
+    boolean willPassOn =
+        weight.isHeavy(nowNanos) && forwarder.isFlowing() && forwarder.isAlive(nowNanos);
     for (var stream : shares.getOrDefault(forwarder, List.of())) {
       if (!willPassOn) stream.recall(nowNanos);
       direct.add(stream);
@@ -225,7 +209,7 @@ final class Fanout {
   }
 
   private boolean mayShare(FollowerStream stream, long nowNanos) {
-    if (isHeavy(nowNanos))
+    if (weight.isHeavy(nowNanos))
       return stream.isFlowing() && !(stream.isOutOfReach(nowNanos) && stream.isAlive(nowNanos));
     return stream.isFit(nowNanos) && nowNanos - stream.pace().lateAtNanos() > REMEMBER_NANOS;
   }

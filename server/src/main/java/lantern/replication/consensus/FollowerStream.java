@@ -78,7 +78,7 @@ final class FollowerStream {
       long next = Math.clamp(ack.nextPosition(), 1, log.last().position() + 1);
       if (next != nextPosition && log.recent(next - 1).isPresent()) sendAtNanos = nowNanos;
       nextPosition = next;
-    } else if (!flowing) {
+    } else if (!flowing && group.weight.isHeavy(nowNanos)) {
       // What was still on its way has filled the gap.
       nextPosition =
           Math.clamp(
@@ -185,7 +185,7 @@ final class FollowerStream {
       OptionalLong asOfNanos, boolean tellCommit, List<FollowerStream> share, long nowNanos) {
     var riders = share.isEmpty() ? share : new ArrayList<FollowerStream>(share.size());
     for (var other : share) {
-      if (other.needsTheSameAs(this)) {
+      if (other.needsTheSameAs(this, nowNanos)) {
         riders.add(other);
       } else {
         other.recall(nowNanos);
@@ -196,12 +196,13 @@ final class FollowerStream {
   }
 
   /** Only entries are acknowledged, so a notice of commit goes the way that its entry went. */
-  private boolean needsTheSameAs(FollowerStream forwarder) {
+  private boolean needsTheSameAs(FollowerStream forwarder, long nowNanos) {
     return flowing
         && (isForwarded || nextPosition <= log.last().position())
         && forwarder.flowing
         && nextPosition == forwarder.nextPosition
-        && (others == forwarder.others || (isAmple() && forwarder.isAmple()))
+        && (others == forwarder.others
+            || (group.weight.isHeavy(nowNanos) && isAmple() && forwarder.isAmple()))
         && mayStop == forwarder.mayStop;
   }
 
