@@ -68,7 +68,7 @@ One timer went: the wait for a batch that grew from 300 to 900 ms, so that no-op
 
 ## Handovers, deaths and slow forwarders
 
-These were feared to be worse with few lanes, and needed no change. Simulated with two lanes, and 2 MB/s:
+These were feared to be worse with few lanes. They are not while networks have room, as below. [On real hosts they had none](copies-that-feed-themselves.md). Simulated with two lanes, and 2 MB/s:
 
 | | |
 |---|---|

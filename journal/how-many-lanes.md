@@ -44,7 +44,7 @@ With 8 and 4 lanes the machine did not keep up, so their cores are understated. 
 
 ## The default
 
-It first stayed at eight, since every smaller count made `two-caps` slower, and p99 under faults ranks above processor time. The relay now stripes a lane over links, and [a lane's limits](batches-in-flight.md) follow its share of the home. So `init`, `dev` and the Compose file write **two**. A file with no count still means eight.
+It first stayed at eight, since every smaller count made `two-caps` slower, and p99 under faults ranks above processor time. The relay now stripes a lane over links, and [a lane's limits](batches-in-flight.md) follow its share of the home. So new clusters were given **two**. [That failed on real hosts](#two-lanes-on-40-real-hosts), and now only those with no region of 16 or more get two. A file with no count still means eight.
 
 | | One lane | Two |
 |---|---|---|
@@ -56,7 +56,13 @@ It first stayed at eight, since every smaller count made `two-caps` slower, and 
 
 One lane would save at most 0.07 core more on the median replica, and put twice the work on the busiest. That comparison is from before those changes, and was not run again. `LANES=1 bench/machines/prepare` would settle it.
 
-A small region gets two as well. It may grow, and its count never can.
+A small region gets two and not one, since it may grow and its count never can.
+
+## Two lanes on 40 real hosts
+
+One run of 2ca48ef2 refused 1.3 million publishes, 370,000 of them when calm. 0.7.0 with eight lanes refused 178,000 on the same hosts. Two lanes took 1.0 to 1.2 cores, against 1.1 to 1.3. [The leaders' copies](copies-that-feed-themselves.md) were the main cause found, and have been bounded since. Large regions stay at eight until a run shows that two are sound.
+
+The wrong guess was that a leader's limit is its processor. Every trial before that run had loopback for a network, where copies cost next to nothing.
 
 ## Wrong turns
 

@@ -1,8 +1,10 @@
 # Lanes in teams
 
+**This lost, and is kept as [a patch](lanes-in-teams.patch).** On 40 real hosts, eight lanes in teams left 1,089,000 publishes unacknowledged, much as [two lanes](how-many-lanes.md#two-lanes-on-40-real-hosts) did. It has not been tried since [a leader's copies were bounded](copies-that-feed-themselves.md). The patch also needs `Placement.mayBeOffered`, which says that a neighbour's link has not choked. The scene that failed, at the end of this page, was a warning, and moving teams to larger regions only hid it.
+
 ## The problem
 
-New homes have [two lanes](how-many-lanes.md#the-default), but a home's count can never change. Among 40, each of eight leaders wrote at its own moments, through its own forwarders. So every replica paid eight times in each gap for a read, an fsync, an acknowledgement and a notice of commit, and sent each request to eight leaders.
+[Two lanes](how-many-lanes.md#the-default) cost less than eight, but a home's count can never change. Among 40, each of eight leaders wrote at its own moments, through its own forwarders. So every replica paid eight times in each gap for a read, an fsync, an acknowledgement and a notice of commit, and sent each request to eight leaders.
 
 ## Options
 
@@ -11,7 +13,7 @@ New homes have [two lanes](how-many-lanes.md#the-default), but a home's count ca
 | Leaders write at the same moments, by a shared clock | It shares fsyncs, but no packet. A spike of it gained little. Not built |
 | One message for several lanes | Only lanes with one leader can share one, and their frames share a packet as it is. No new format is needed |
 | One leader for all eight | A home's whole load on one host, which is what kept one lane from being the default |
-| **Two leaders with four lanes each, and one tree of forwarders for each four** | Chosen. On the wire and on the disk it is then a home of two lanes |
+| **Two leaders with four lanes each, and one tree of forwarders for each four** | Built. On the wire and on the disk it is then a home of two lanes |
 
 Lanes 0 and 1 are placed as before. The rest follow them, so no rule of placement was added, and elections know nothing of teams beyond a shared order of preference. Leaders of 0.7.0 would spread the lanes out again, so teams wait for feature level 4.
 
@@ -45,4 +47,4 @@ The machine kept up with neither build, so the cores are understated, most of al
 
 - A leader has four times the work, and its death stalls half of the home's topics, as with two lanes.
 - A forwarder passes on half of a home, where it had at most three eighths. It is no longer given both halves while another could take one.
-- **Teams began at 16 replicas, and `SlowHostTest#aRegionThatItsDutiesSaturateDoesNotPassThemRound` failed.** Its hosts wait up to 200 ms for each lane that they lead, so a team's leader fell silent for long enough to lose an election. Teams now begin at 32, where they save most. That scene has not been played among 32, and would probably fail there too. So would a home of two lanes, if it charged by load.
+- **Teams began at 16 replicas, and `SlowHostTest#aRegionThatItsDutiesSaturateDoesNotPassThemRound` failed.** Its hosts wait up to 200 ms for each lane that they lead, so a team's leader fell silent for long enough to lose an election. Teams then began at 32, where they save most. That scene has not been played among 32, and would probably fail there too. So would a home of two lanes, if it charged by load.
