@@ -33,7 +33,18 @@ The neighbours still matter in one way. Duties move only if a quarter of them ar
 | `wander` | 0.7.0 | 7 of 16 | | 1.03 s | | 1,284 | 0 |
 | | Later | 16 of 16, after 0.4 to 0.6 s | | 2.62 s | | 0 | 48,781 |
 
-No well host sent a viewer away. `wander` got worse, which led to [more patience](one-rule-sends-viewers-away.md).
+`wander` got worse, which led to [more patience](one-rule-sends-viewers-away.md). This is the last build, 1afd2436, again one run each and in turns. Both builds have eight lanes here. Other tenants took much of the machine during `quarter`, where even the calm p99 was 1.8 and 0.6 s, and during the control's `half`.
+
+| Scene | Build | Cores that the machine lost | Found | Worst 5 s | On a well host | Refused | Sent away |
+|---|---|---|---|---|---|---|---|
+| `wander` | 0.7.0 | 0.1 | 6 of 16 | 7.31 s | | 13,809 | 9,518 |
+| | Last | 0.0 | 16 of 16 | 0.95 s | | 0 | 241 |
+| `quarter` | 0.7.0 | 9.4 | 4 of 4, after 7 to 13 s | 18.2 s | 21.4 s | 31,161 | 5,305 |
+| | Last | 7.5 | 4 of 4, after 0.5 to 0.9 s | 4.69 s | 3.98 s | 2,821 | 7,797 |
+| `half` | 0.7.0 | 4.6 | 1 of 8 | 14.8 s | 8.22 s | 90,565 | 1,672 |
+| | Last | 0.9 | 8 of 8 | 2.93 s | 2.28 s | 5,015 | 23 |
+
+In that `quarter`, eight other hosts were called sick too, all before the load or in its warm-up, while the machine itself was being starved. In no run did a well host send a viewer away. So the last build has no clean run of `quarter`, and no scene has had three.
 
 ## On 40 real hosts
 

@@ -22,6 +22,9 @@ The simulated scene is `eight-quarter` at scale 8 with 12 s of noise, on one see
 | Viewers go at 300 ms over the usual lag | Sixteen real replicas, `wander` | 2.6 s, with 48,781 sent away. 0.7.0 sent none away in its turn, and had 1.0 s |
 | A starved host is unready at 300 ms, and bears 1 s more before any go | Six real replicas, `rivals` | 0.5 s, and none was sent away. It had no control, and other work shared three of its cores |
 | Every host bears that second | Forty real hosts, before either change | Three hosts with no busy loops sent away 2,200 to 3,500 each, as they handed over a duty. Kept |
+| The same | Sixteen real replicas, `wander` | 0.95 s, with 241 sent away. 0.7.0 had 7.3 s in its turn |
+
+The patience has a cost where a host cannot keep up at all: its viewers wait a second longer before they go. That was not timed on a quiet machine.
 
 ## Wrong guesses
 
