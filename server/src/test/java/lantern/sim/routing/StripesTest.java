@@ -30,10 +30,12 @@ class StripesTest {
   private Feeds feeds;
   private World world;
   private List<Runnable> lifts;
+  private long detourNanos;
 
   private void split(Integer... replicas) {
     feeds = Feeds.justStarted(Settings.of(replicas).withLanes(1), 1, LISBON, VIRGINIA, SYDNEY);
     world = feeds.world;
+    feeds.change(VIRGINIA, FAR, path -> path.delayNanos += detourNanos);
     feeds.run(3).loadUnevenly(FEED);
     lifts =
         List.of(
@@ -66,6 +68,15 @@ class StripesTest {
     assertFalse(isSplit());
     assertEquals(List.of(LISBON), feeds.parents(FAR));
     assertBelow(220, p99Millis(3));
+    assertEquals(0, world.relayJudge.secondCopies());
+  }
+
+  @Test
+  void aStripeThatComesByAMuchLongerWayIsWaitedFor() {
+    detourNanos = 200_000_000;
+    split(1, 1, 1);
+    feeds.run(5);
+
     assertEquals(0, world.relayJudge.secondCopies());
   }
 
