@@ -24,7 +24,7 @@ Fewer lanes are the largest saving of processor time, but the planner moved only
 | 2 | 1,499 to 2,235 | 661, and 246 |
 | 1 | 1,405 to 1,528 | 659 and 659, and 246 and 248 |
 
-The left column has six seeds, and three for the later figure. The right has one seed and two.
+The left column has six seeds, and three for the later figure. The right has one seed and two. It was taken before the last two wrong turns below were mended, and `StripesTest` now holds two lanes under 800 and 300.
 
 With the caps of `bench/links`, 32 Mbit/s each, on one seed:
 
@@ -33,7 +33,7 @@ With the caps of `bench/links`, 32 Mbit/s each, on one seed:
 | From calm | 857, and 270 | 670, and 252 |
 | After a cut of 2 s | 5,794, and 3,604 | 4,839, and 2,590 |
 
-`bench/links two-caps` ran once for each build, on six cores, which were far too few: acknowledgements took 1.5 s before the fault began. Eight lanes took 3.0 s. Two took 14 s and were still falling behind, which led to the last of the wrong turns below. It was not run again, so **real processes have yet to show that stripes help**.
+`bench/links two-caps` ran once for each build, on six cores, which were far too few: acknowledgements took 1.5 s before the fault began. Eight lanes took 3.0 s. Two took 14 s and were still falling behind, which led to the last of the wrong turns below. A second try, at a quarter of the load, did not finish in its time for either build. So **real processes have yet to show that stripes help**.
 
 ## What each step gained
 
