@@ -93,7 +93,7 @@ Another model, which wrote none of them, read the later changes, and parts of 7f
 
 | Change | Verdict |
 |---|---|
-| `RelayJudge`, `old-machine-displaces-a-link` | **Weaker,** and added after a seed failed, with no fix. For 500 ms after any datagram from an old machine, `Crossings` sees none from the new one to that process. `WanLink` drops only those of the former session, which may be the old machine's. So datagrams that were taken go unjudged too, as first or second copies, for as long as the old machine sends. Only promise 4 is affected, in worlds with old machines. No marked test shows the bug |
+| `RelayJudge`, `old-machine-displaces-a-link` | It was weaker: for 500 ms after any datagram from an old machine, `Crossings` saw none from the new one. **The excuse is gone,** since [the bug is fixed](bugs/old-machine-displaces-a-link.md), with scripted tests and two mutants. The other excuse for old machines, in the first table, remains |
 | `ReplacedHomeTest`, the rollback of a file | **Weaker in one of four cases.** With other ids, what follows putting the file right is now only in a marked test. So CI no longer asks that the fence holds then |
 | `TabVersionsTest` | Stricter: a marked test is now a plain one. Its comment still says 10 s |
 | The three tests for mutants, in `FormationTest`, `StrayTest` and `RestoreTest` | As strict. The mutations are the same, the former tests stay, and each new one asserts an outcome that a client sees |
@@ -102,3 +102,50 @@ Another model, which wrote none of them, read the later changes, and parts of 7f
 | `HealthTest` and `RebuiltLevelTest` in 1b8a4cd6 | Stricter than just before. `HealthTest` is still weaker than in 0.7.0, as said above |
 | Presence | No way was seen to unlist a member early. But steps of 2 s round the least stored time up from 5 s to 6, past the 5 s for which a new leader listens. One election can renew it, against the comment on `storedSeconds`. If the leader dies just before a member lapses, the worst stay is about 46 s, and not the listed 42 |
 | The fence's addresses, `CondemnedEpochs`, `Origin` | No loss or wrong answer was seen, beyond those that their entries leave open |
+
+## A third reading, from 81d68029 to b4fe8ef9
+
+A third model, which wrote none of them, read the changes to tests, judges, mutants, the audit, the manual and the design notes. It built and ran nothing, and read few of the tests that are wholly new. "Planned" here means the plans for slow hosts, for half the processor and for feeds.
+
+### Weaker
+
+| Check or promise | What it no longer asks |
+|---|---|
+| `FenceJudge`, `isMissingFromFiles` | That a sound home is never fenced. The excuse is narrow: one script sets it, it never covers a replaced tenure, and that script asks for the cure. But the plan for the fence said that the new home never stops for old machines, and now it may |
+| The fence's promise | "For good", of a home that no region remembers. That case was an open bug, and is now an exception. The promise does not say that the newest home may stand aside |
+| At most a quarter of a region is unready | It is half for starved hosts. The plan warned that letting more hosts shed made a cascade. One run of six replicas is [the reason](one-rule-sends-viewers-away.md). The quarter keeps its test and a stricter mutant, and no test of the half was found |
+| A frozen forwarder holds an entry up only briefly | `ForwardingTest` still asks for 80 ms, but its lane is light. A heavy one may take 700 ms in `HeavyLaneTest`, and at full load every lane is heavy. The plan was that nobody waits for a slow forwarder |
+| `HostJudgeTest.aBacklogOnWhichItGainsNothingExcusesNothing` | A verdict within 10 s. Its helper now plays 60 s |
+| The mutant "a replica is compared with those who have duties" | It was deleted, but its rule is still in `Usual.of`. Its test's waits of 62 ms are now far under the limit, so that test no longer guards the rule |
+| `FrontBalancer`, in the starved scenes | Publishes avoid a slow replica from the moment that it would end connections. Real pools leave one answer at a time, and new connections still reach it. So the scenes flatter acknowledgements and refusals |
+| The guide to lanes | It no longer advises eight where links can run short. Stripes match eight lanes only in the simulator. One real run, before the last fix, fell 14 s behind against 3 |
+| The admin port | A later request on a connection has 30 s to arrive, where it had 10 s from its first byte |
+
+### Planned, or as strict
+
+| Check or promise | Verdict |
+|---|---|
+| Four cases deleted from `HostJudgeTest`, four more mutants, `SlowHostTest`'s three slow hosts of five, and the limits for `processor` | Planned: a host is judged by a fact. A leader that is slow by its own work now keeps its lane until it waits 200 ms over, where that was 10 |
+| `SlowHost.busy`, in five tests and the cold replica's | Planned, with the same assertions. But `busy` uses all of its one processor, so nothing can count as withheld. These tests cannot show that a real busy or cold replica is never taken for starved, and real leaders have been |
+| Viewers go only 1 s past the limit, under one budget; a late port passes some over | Planned |
+| `CatchUpTest`, from 1.2 MB to 4.35 | Planned: the window of a home's only lane is four times as large. The slack is the same, and the load grew with it |
+| One entry in flight, and its mutant | Planned. Seven mutants replace it. Two random worlds in three now overlap every batch, so fewer play the path of a light lane |
+| `/readyz` may pass a stuck core for 250 ms more | Planned, and tested |
+| The outbox sends edits after their reset | Planned. Its tests are unchanged |
+| A link takes a new process only after 0.5 s of silence | The price of a bug's fix. No test was eased |
+| `Judge`, `Viewer`, `TokenHolder`, `Auditor`, `Batches`, `ValueJudge` | As strict for topics. Their exceptions are for feeds' parts, which have rules of their own |
+| `RelayJudge`; the marks taken from `inALargeRegionToo` and `ReplacedHomeTest` | Stricter |
+| The other mutants that moved, or name a new test | As strict |
+| `ReusedConnectionTest`, `AdmissionTest`, `EveningTest` | As strict about the port and the rule. The first no longer plays the two together |
+| `PureCoresTest` | As strict. It allows `Instant`, and forbids `Instant.now` |
+| `Strain`, `RandomWiresTest`, `BatchTimeTest`, the clients' clusters, and readers that decline deflate | As strict. They keep their former workloads |
+| The audit | Stricter: feeds, deflated input, and values compared byte for byte |
+| `LatePortTest` | New. By its author's account, one bar and one load were lowered after they failed, before they first landed |
+
+### Can standing aside stop a sound home?
+
+Yes, and in more cases than [its entry](bugs/unheard-home-is-not-fenced.md) gave at 432803d1. No way was seen for it to lose an event.
+
+- **A home forgets that it was found.** Virginia lists it and has copied it. Sydney missed its order, and lists an earlier replacement that still runs. Once Virginia has been out of reach for 10 s, the home stands aside until Virginia is back.
+- **A restore can stay fenced.** A backup stops counting as a copy as soon as any replica abroad takes its tenure for the home's. If it first meets one that missed the order, it is never taken back, until it is marked again.
+- **Its own tenure counts as a successor.** Only `yours` keeps a home from standing aside for itself. No plain way past that was found.
