@@ -70,7 +70,7 @@ With a quarter starved, the limit is the calm p99 of 0.05 s and the time to find
 
 ## A replica that keeps falling silent
 
-One that was away for 3 s in every 8 took its lanes back each time. It cannot judge that of itself: a crash loses its memory, and from behind a bad cable the others seem to have gone. So its neighbours count its falls, and each heartbeat tells it whether it is distrusted. If most say so it is sick, which keeps every kind of duty from it and shows in `lantern status`. Two falls are free. `FlappingTest` has a bad cable and a crash loop.
+One that was away for 3 s in every 8 took its lanes back each time. It cannot judge that of itself: a crash loses its memory, and from behind a bad cable the others seem to have gone. So its neighbours count its falls, and each heartbeat tells it whether it is distrusted. If most say so it is sick, which keeps every kind of duty from it and shows in `lantern status`. Two falls are free. `FlappingTest` has a bad cable and a crash loop. On three real processes the replica led 3, 2 and 4 lanes at its first three falls, and none at the next seven, which cost no publish. Before, it led 2 or 3 at all ten.
 
 ## Control loops
 
