@@ -114,7 +114,7 @@ final class RecoveryTest {
   void anIndexThatStartsOverShowsNoHeadUntilItIsLevel() {
     var random = new Random(1);
     // These take several rounds to apply again.
-    for (int i = 0; i < 20; i++) rig.publish(BOARD, new BigInteger(400_000, random).toString(16));
+    for (int i = 0; i < 80; i++) rig.publish(BOARD, new BigInteger(400_000, random).toString(16));
 
     ((Indexer) rig.index()).history().condemn(History.Flaw.OTHER_HISTORY);
     rig.index().startOverIfUnfit();
@@ -123,7 +123,7 @@ final class RecoveryTest {
       rig.locked(rig.lane::apply);
       rig.indexes.flush();
     }
-    assertHead(23);
+    assertHead(83);
   }
 
   @RepeatedTest(20)
