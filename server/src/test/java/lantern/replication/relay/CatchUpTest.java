@@ -14,17 +14,16 @@ class CatchUpTest {
   @Test
   void aReaderWithNoRoomIsSentOneWindowAndTheRestLater() {
     pair.readerHasRoom = false;
-    pair.publish(2000, 10_000);
+    pair.publish(500, 10_000);
     pair.run(10_000);
     assertEquals(0, pair.read.last().position());
-    // The lane is all of its home, so its window is 4 MiB.
-    assertTrue(pair.bytesToReader < 4_350_000, "sent " + pair.bytesToReader);
+    assertTrue(pair.bytesToReader < 1_200_000, "sent " + pair.bytesToReader);
 
     pair.readerHasRoom = true;
     pair.run(500);
 
     assertTrue(pair.isLevel());
-    assertTrue(pair.bytesToReader < 20_200_000, "sent " + pair.bytesToReader);
+    assertTrue(pair.bytesToReader < 5_200_000, "sent " + pair.bytesToReader);
   }
 
   @Test
