@@ -46,6 +46,16 @@ class LaneCapacityTest {
   }
 
   @Test
+  void aQueueThatStandsForUnderTwoSecondsIsAllStored() {
+    world.machines.getFirst().syncNanos = ofMillis(100).toNanos();
+    for (int i = 0; i < 100; i++) {
+      publish(noise(4, 50_000));
+      world.runFor(ofMillis(10));
+    }
+    assertStored(400);
+  }
+
+  @Test
   void theLargestBatchFitsAnEntryThoughNothingCompresses() {
     world.publish(world.machines.getFirst(), List.of(compressible()));
     for (int i = 0; i < 61; i++) publish(noise(1, 59_900));
