@@ -67,6 +67,9 @@ public final class Fence implements Endpoint {
   /** For each other home, the ordered tenure that works at its listed addresses just now. */
   private final Map<Region, Long> successors = new HashMap<>();
 
+  /** For each other home, the last tenure that it has both found and known to be ordered. */
+  private final Map<Region, Long> lastOrdered = new HashMap<>();
+
   /** Until then it does not stand aside, since another region has taken it for the home. */
   private long listedUntilTick;
 
@@ -263,6 +266,24 @@ public final class Fence implements Endpoint {
           && call.addresses.equals(links.addressesIn(heard.home())))
         successors.put(heard.home(), heard.tenure());
     }
+    copied.forEach(
+        (other, tenure) -> {
+          if (tenure.isOrdered() && memory.hasFound(tenure.id()))
+            lastOrdered.put(other, tenure.id());
+        });
+    lastOrdered.putAll(successors);
+  }
+
+  /**
+   * A silent one is named only to another replacement. Any other caller may be that very home,
+   * restored or formed again at its addresses.
+   */
+  private long successorFor(Call call, Region theirs) {
+    if (successors.get(theirs) instanceof Long working) return working;
+    if (call.heard == null || !call.heard.holding().tenure().isOrdered()) return 0;
+    if (!(lastOrdered.get(theirs) instanceof Long silent) || !topology.has(theirs)) return 0;
+    boolean isListed = topology.replicas(theirs).stream().anyMatch(id -> inPlaceOf(id) == silent);
+    return isListed ? silent : 0;
   }
 
   /** Whether its other end is a listed replica of another region. */
@@ -389,7 +410,7 @@ public final class Fence implements Endpoint {
         standsAside(),
         memory.footing().isCopy(),
         yours,
-        successors.getOrDefault(theirs, 0L),
+        successorFor(call, theirs),
         call.inItsPlace,
         memory.replaced());
   }

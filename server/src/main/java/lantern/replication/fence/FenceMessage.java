@@ -13,8 +13,8 @@ import lantern.base.peer.WireWriter;
  * @param standsAside it has stopped for a {@code successor}
  * @param isCopy see {@link Footing#isCopy}
  * @param yours the tenure that the sender takes for the receiver's home, or 0
- * @param successor an ordered tenure that works where the sender's config file lists the receiver's
- *     home, or 0
+ * @param successor an ordered tenure that was found where the sender's config file lists the
+ *     receiver's home, or 0
  * @param inYourPlace the tenure that the sender had found in the receiver's place before it
  *     dialled. 0 if there was none, or if the receiver dialled.
  */

@@ -461,6 +461,27 @@ class ReplacedHomeTest {
     unseen.fresh.forEach(it -> assertTrue(isFenced(it.cutPower().start())));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void alsoWhileItsSuccessorIsSilent(boolean restartsTheRegion) {
+    create(3, 1);
+    old.forEach(Machine::cutPower);
+    var unseen = new Replacement(world, home, true);
+    var mend = world.cut(unseen.fresh, far);
+    unseen.carryOut();
+    var listed = replace(true).fresh;
+    listed.forEach(Machine::kill);
+    if (restartsTheRegion) far.forEach(it -> it.kill().start());
+    world.runFor(ofSeconds(3));
+
+    mend.run();
+
+    assertFencedInTime(unseen.fresh);
+    assertInstanceOf(Outcome.Refused.class, world.publish(far.getFirst(), topic));
+    listed.forEach(Machine::start);
+    assertUndisturbedFor(ofSeconds(5));
+  }
+
   /** The other region sees just what it sees above, but here its file is the one that is wrong. */
   @Test
   void aHomeThatStoodAsideForAStaleFileGoesOnOnceThatIsPutRight() {
