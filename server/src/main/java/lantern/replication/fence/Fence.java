@@ -110,7 +110,10 @@ public final class Fence implements Endpoint {
     own = logs.own(nowNanos);
     kept = stored;
     memory = own.isSuspect() ? stored.withNoEndButThatOf(own.tenure().id()) : stored;
-    if (isCopy) memory = memory.with(new Footing(stored.footing().asideTenure(), true));
+    if (isCopy)
+      memory =
+          memory.with(
+              new Footing(stored.footing().asideTenure(), stored.footing().foundTenure(), true));
     judgeOwn(nowNanos);
   }
 
@@ -354,11 +357,13 @@ public final class Fence implements Endpoint {
     var abroad = links.answering(nowNanos).stream().filter(this::isAbroad).toList();
     var heard = abroad.stream().map(call -> requireNonNull(call.heard)).toList();
     boolean isTaken = heard.stream().anyMatch(it -> it.yours() == tenure);
-    if (isTaken || abroad.stream().anyMatch(call -> call.dialled == null)) {
+    long found = memory.footing().foundTenure();
+    if (heard.stream().anyMatch(it -> it.successor() == tenure)) found = tenure;
+    if (isTaken || found == tenure || abroad.stream().anyMatch(call -> call.dialled == null)) {
       listedUntilTick = ticks + SILENT_TICKS;
-      memory = memory.with(new Footing(0, memory.footing().isCopy() && !isTaken));
+      memory = memory.with(new Footing(0, found, memory.footing().isCopy() && !isTaken));
     } else if (ticks >= listedUntilTick && heard.stream().anyMatch(this::namesASuccessor)) {
-      memory = memory.with(new Footing(tenure, memory.footing().isCopy()));
+      memory = memory.with(new Footing(tenure, found, memory.footing().isCopy()));
     }
   }
 
