@@ -461,9 +461,17 @@ class ReplacedHomeTest {
     unseen.fresh.forEach(it -> assertTrue(isFenced(it.cutPower().start())));
   }
 
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void alsoWhileItsSuccessorIsSilent(boolean restartsTheRegion) {
+  @Test
+  void alsoWhileItsSuccessorIsSilent() {
+    returnWhileItsSuccessorIsSilent(false);
+  }
+
+  @Test
+  void evenIfTheOtherRegionHasRestartedSince() {
+    returnWhileItsSuccessorIsSilent(true);
+  }
+
+  private void returnWhileItsSuccessorIsSilent(boolean restartsTheRegion) {
     create(3, 1);
     old.forEach(Machine::cutPower);
     var unseen = new Replacement(world, home, true);
