@@ -86,6 +86,15 @@ class ReplacedHomeTest {
     }
   }
 
+  /** They still hold the tenure that was replaced, and do not merely stand aside. */
+  private void assertFencedForGood(List<Machine> machines) {
+    assertFencedInTime(machines);
+    for (var machine : machines) {
+      var fence = machine.process.replica.fence();
+      assertTrue(fence.isReplaced(fence.shownTenure()), machine + " is not replaced");
+    }
+  }
+
   /** Every publish is stored, in one epoch, through the new home and through another region. */
   private void assertUndisturbedFor(Duration duration) {
     var last = store(far.getFirst());
@@ -180,6 +189,32 @@ class ReplacedHomeTest {
     assertFencedInTime(old);
   }
 
+  /** The folders are copies, as a restore's are, but they are not at the new home's addresses. */
+  @Test
+  void aBackupThatIsRestoredOnTheOldMachinesIsNotTakenBack() {
+    create(3, 1);
+    loseAndReplace(true);
+
+    old.forEach(it -> it.restore(it.snapshot()).start());
+
+    assertFencedForGood(old);
+    assertUndisturbedFor(ofSeconds(2));
+  }
+
+  @Test
+  void norOnceAnOldFileListsThoseMachinesAgain() {
+    create(3, 1);
+    var oldFile = world.topology.copy();
+    loseAndReplace(true);
+    old.forEach(it -> it.restore(it.snapshot()).start());
+    assertFencedForGood(old);
+
+    far.getFirst().takeOldFile(oldFile, old);
+    world.runFor(ofSeconds(15));
+
+    assertFencedForGood(old);
+  }
+
   private void assertTheyStartAndWriteNothing() {
     old.forEach(Machine::start);
     var before = old.stream().map(this::endOfLog).toList();
@@ -249,18 +284,18 @@ class ReplacedHomeTest {
     old.forEach(Machine::start);
     world.runFor(ofSeconds(10));
     mend.run();
-    assertFencedInTime(old);
+    assertFencedForGood(old);
 
     far.getFirst().takeOldFile(oldFile, old);
     if (restartsIt) far.getFirst().kill().start();
     world.runFor(ofSeconds(15));
-    assertFencedInTime(old);
+    assertFencedForGood(old);
   }
 
   private void putTheFileRight() {
     far.getFirst().takeNewFile();
 
-    assertFencedInTime(old);
+    assertFencedForGood(old);
     assertUndisturbedFor(ofSeconds(2));
   }
 
@@ -361,6 +396,23 @@ class ReplacedHomeTest {
 
     assertFencedInTime(old);
     assertUndisturbedFor(ofSeconds(2));
+  }
+
+  /** Machines that only stood aside would go on as soon as a file listed them again. */
+  @Test
+  void aRegionThatWasAwayDuringTheOrderFencesThemForGood() {
+    create(3, 1);
+    var oldFile = world.topology.copy();
+    world.machines.forEach(Machine::cutPower);
+    new Replacement(world, home, true).carryOut();
+    store(far.getFirst().start());
+    old.forEach(Machine::start);
+    assertFencedInTime(old);
+
+    far.getFirst().takeOldFile(oldFile, old);
+    world.runFor(ofSeconds(15));
+
+    assertFencedInTime(old);
   }
 
   @Test
