@@ -38,7 +38,18 @@ class HostJudgeTest {
     assertEquals(Stall.NONE, verdict(own(waits(50), 500)));
   }
 
-  /** The figures are those of a real replica, in the first second after a cut had healed. */
+  @Test
+  void aWaitIsHeldAgainstThoseWhoHaveDuties() {
+    var idle = new HealthBeat(false, State.WELL, 0, waits(2), 0, null, Allotment.UNTOLD);
+    Collections.fill(neighbours, idle);
+    assertEquals(Stall.PROCESSOR, verdict(own(waits(400), 0)));
+
+    Collections.fill(neighbours.subList(0, 8), beat(waits(150), 0));
+
+    assertEquals(Stall.NONE, verdict(own(waits(400), 0)));
+  }
+
+  /** A real replica waited 257 ms just after a cut had healed. This one is far over the limit. */
   @Test
   void theFirstToStartOnASharedBacklogIsNotSick() {
     assertEquals(Stall.NONE, afterWaitingWithABacklog(Set.of("lisbon")));
@@ -123,7 +134,7 @@ class HostJudgeTest {
     var lag = Map.of("lisbon", SECONDS.toNanos(18));
     var theirs = new Waits(MILLISECONDS.toNanos(13), 0, lag);
     Collections.fill(neighbours, beat(theirs, 0));
-    var own = new Waits(MILLISECONDS.toNanos(257), 0, lag);
+    var own = new Waits(MILLISECONDS.toNanos(457), 0, lag);
     return verdict(new HostJudge.OwnFigures(own, 0, gainsOn, false));
   }
 
@@ -138,7 +149,7 @@ class HostJudgeTest {
 
   private Stall verdict(HostJudge.OwnFigures own) {
     var judge = new HostJudge(0);
-    for (int second = 0; second < 60; second++) show(judge, own, 1000L * second);
+    for (int second = 0; second < 10; second++) show(judge, own, 1000L * second);
     return judge.cause();
   }
 

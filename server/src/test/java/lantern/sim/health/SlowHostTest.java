@@ -344,6 +344,25 @@ class SlowHostTest {
   }
 
   @Test
+  void andAtMostHalfIfTheyAreStarved() {
+    begin(9);
+    region.forEach(it -> keepViewersBehind(it, ofMillis(500)));
+
+    // In two waves, since a replica is behind only while most of its neighbours do better.
+    for (var wave : List.of(region.subList(0, 4), region.subList(4, 6))) {
+      wave.forEach(it -> SlowHost.begin(it, SLICE));
+      wave.forEach(it -> keepViewersBehind(it, ofSeconds(3)));
+      for (int step = 0; step < 100; step++) {
+        world.runFor(ofMillis(50));
+        assertTrue(unready().size() <= 4, unready().toString());
+      }
+      wave.forEach(it -> keepViewersBehind(it, ofMillis(500)));
+      feeds.run(3);
+    }
+    assertEquals(region.subList(0, 4), unready());
+  }
+
+  @Test
   void noViewerIsSentAwayUnlessMostReplicasWouldDoBetter() {
     begin(3);
     region.getLast().kill();
