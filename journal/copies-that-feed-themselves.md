@@ -43,3 +43,9 @@ With waits of 100 ms and networks of 10 copies, it sent at most 9, and 62 reques
 ## A suspected livelock
 
 In that run one lane changed leader ten times in 35 s. Several heirs numbered for seconds and sent half as much as usual, while answers took 3.1 s. A batch is abandoned if any of its proposals passes its deadline, and the next begins with proposals nearly as old. So after such a miss a leader now refuses all that have under a second left. No scene has shown the livelock: `HeavyLaneTest#aSlowLeaderWithALongQueueGoesOnStoring` passes without the change too.
+
+## On 40 real hosts
+
+58ba072e ran once with eight lanes, and has other changes too. It refused 146,000 publishes, and none when calm, in the storm or while ten hosts were starved. In the seconds that were read, its leaders' hosts sent about as much as the median host, so the loop did not start. One sent four times as much for a moment after 13 replicas died.
+
+Those deaths refused 110,000. With 27 left, a commit needs 21 of them, so it waits for nearly the slowest, while each takes 5,500 more viewers. Calm acknowledgements had a p99 of 1.2 s. Several leaders' hosts were full then, with their threads waiting 4 to 6 s in each second, and a request waits for the slowest of eight leaders. Both causes are inferred from the hosts' samples.
