@@ -57,6 +57,7 @@ With the time to drain and without the other half, seed 9002 took 860 ms, and wi
 
 - A lane with a backlog kept its stripes. Fixed shares do not follow what each link has room for, so after a cut of 2 s it was 5.2 s late ten seconds on, against 2.7 with no stripes at all. A lane that is over 1.5 s behind now asks for none.
 - With room on the detour, the parent also skipped whatever had waited 25 ms, and over 1% of the events came as repairs. A source that sends stripes is now asked for more only while the parent's link is full.
+- Small lanes were split too, on a link that seemed full for one round before its egress was blamed. In `SharedEgressTest` the live regions were then 2.1 s late, against 0.47 with whole lanes. Sparing senders with a known limit to their egress changed nothing, since none was known yet. A lane that would fit the link twice now stays whole.
 
 ## Limits that were per lane
 

@@ -195,14 +195,21 @@ final class LaneTree {
     return Arrays.stream(nodes).anyMatch(Node::isSplit);
   }
 
-  /** Stripes are not worth their messages on a thin lane or link, or for a sliver of the lane. */
+  /**
+   * Stripes are not worth their messages on a thin lane or link, or for a sliver of the lane. Nor
+   * are they needed where two such lanes would fit.
+   */
   private boolean couldKeepAFullLink(long nowNanos) {
     if (demand.rate() < Outbound.CONTROL_RATE) return false;
     double leastRate = Math.max(Outbound.CONTROL_RATE, demand.rate() / 4);
     return IntStream.range(0, nodes.length)
         .filter(to -> nodes[to].advised != to)
         .mapToObj(to -> outbound.get(nodes[to].advised).link(to).capacity)
-        .anyMatch(link -> link.isFull(nowNanos) && link.rate() > leastRate);
+        .anyMatch(
+            link ->
+                link.isFull(nowNanos)
+                    && link.rate() > leastRate
+                    && link.rate() < 2 * demand.rate());
   }
 
   private int[] tree(int part) {
