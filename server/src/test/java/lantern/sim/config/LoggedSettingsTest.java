@@ -113,6 +113,17 @@ class LoggedSettingsTest {
     assertTrue(abroad.process.keeps(home));
   }
 
+  /** A replica asks the others as it starts, so this one is sure to hear the restored log. */
+  @Test
+  void norOnAReplicaThatRestartsAfterwards() {
+    aHomeThatGoesBackToBeforeAWideningHasNoCopyDeleted();
+
+    files.start(abroad.kill(), first);
+    world.runFor(ofSeconds(15));
+
+    assertTrue(abroad.process.keeps(home));
+  }
+
   @Test
   void aRegionThatIsRestoredWithItsHomeStaysBarredWhileAnotherRecallsTheOrder() {
     start(first);
