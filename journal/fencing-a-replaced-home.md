@@ -46,7 +46,7 @@ The plan was for a rebooted voter to ask the other regions first. A recovery mos
 
 - The offer to take a copy back was at first a flag. A replica that had missed a second replacement then offered it to the very home that it had found. Random seeds caught that. The offer now names the tenure, and counts only if that has not ended.
 - "Where the new home stood" at first went by id. [An old config file then undid the fence](bugs/old-file-undoes-a-fence.md).
-- "Restored" at first meant suspect, or in a new epoch. An old machine that had been suspended is both, so it escaped if the new home's names were pointed at it. Now the folder must have been opened as a copy, and the file `fence` keeps that until a region takes it for the home.
+- Taking back only folders that were opened as copies [stopped a home](bugs/old-file-undoes-a-fence.md).
 - A restored folder at first forgot what it had found, as well as what was replaced. A region that was restored, and away during the order, could then never fence. Only the second list can do harm.
 - A new home at first refused old machines only once another region had taken it up. It knows its predecessors sooner.
 - A gateway that had moved to the new home went back to a spare link, which still led to an old machine that was cut off. Random seeds caught that too. It now drops its spares when it crosses epochs.

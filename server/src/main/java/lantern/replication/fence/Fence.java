@@ -17,6 +17,7 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.WireReader;
+import lantern.base.topic.Epoch;
 import lantern.replication.fence.FenceLinks.Call;
 import lantern.replication.history.Tenure;
 
@@ -219,7 +220,11 @@ public final class Fence implements Endpoint {
       }
     }
     if (!message.isExempt() && memory.endOf(message.tenure()).orElse(null) instanceof Sighting end)
-      replace(List.of(end.with(peer, message.isFenced() && !message.isCopy())));
+      replace(
+          List.of(
+              end.with(
+                  peer,
+                  message.isFenced() && !mayBeRestored(message.holding(), message.isCopy()))));
     judgeOwn(nowNanos);
   }
 
@@ -338,7 +343,9 @@ public final class Fence implements Endpoint {
     if (call.dialled != null || !topology.has(peer)) return false;
     if (!topology.regionOf(peer).equals(heard.home())) return false;
     if (isReplaced(heard.tenure()))
-      return !heard.isExempt() && heard.isCopy() && inPlaceOf(peer) != 0;
+      return !heard.isExempt()
+          && mayBeRestored(heard.holding(), heard.isCopy())
+          && inPlaceOf(peer) != 0;
     if (heard.home().equals(home)) return false;
     return heard.standsAside() || (speaksForItsHome(heard) && !memory.hasFound(heard.tenure()));
   }
@@ -350,6 +357,14 @@ public final class Fence implements Endpoint {
         .filter(it -> memory.stoodAt(it.tenure(), network.addressOf(id)))
         .map(Sighting::tenure)
         .orElse(0L);
+  }
+
+  /** A home that went back to a snapshot out of reach has recovered since, in another epoch. */
+  private boolean mayBeRestored(Holding holding, boolean isCopy) {
+    var last = memory.endOf(holding.tenure().id()).map(Sighting::epoch).orElse(Epoch.NONE);
+    return isCopy
+        || holding.isSuspect()
+        || (!last.equals(Epoch.NONE) && !last.equals(holding.epoch()));
   }
 
   /** A region that dials this replica lists it, whatever it has found so far. */
@@ -380,8 +395,8 @@ public final class Fence implements Endpoint {
     long tenure = own.tenure().id();
     boolean isReplaced = isReplaced(tenure);
     if (!isReplaced && tenure != 0) reviewFooting(tenure, nowNanos);
-    if (isReplaced && memory.footing().isCopy() && standsInAnothersPlace(nowNanos))
-      takenBackTenure = tenure;
+    boolean mayBeRestored = isReplaced && mayBeRestored(own, memory.footing().isCopy());
+    if (mayBeRestored && standsInAnothersPlace(nowNanos)) takenBackTenure = tenure;
     boolean wasFenced = isFenced;
     isFenced = (isReplaced && tenure != takenBackTenure) || standsAside();
     shownTenure = tenure == takenBackTenure ? 0 : tenure;

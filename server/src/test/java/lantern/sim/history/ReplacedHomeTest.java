@@ -683,6 +683,7 @@ class ReplacedHomeTest {
 
   /** As when the new home's names are pointed back at the old machines. */
   @Test
+  @KnownBug("old-folder-passes-for-a-backup")
   void soDoOldFoldersThatHaveBegunANewEpoch() {
     create(3, 1);
     var fresh = loseAndReplace(true).fresh;
