@@ -194,6 +194,27 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Cheaper CI](cheaper-ci.md)
 - [A last outside reading](a-last-outside-reading.md)
 
+## Slow hosts, a cheaper replica, and feeds
+
+- [A flow that the first overflow shuts out](a-flow-that-is-shut-out.md)
+- [A host is judged by the time that it withholds](a-host-is-judged-by-what-it-withholds.md)
+- [A late port does more, and not less](a-late-port.md)
+- [Batches in flight](batches-in-flight.md)
+- [Compiling sooner](compiling-sooner.md)
+- [Copies that feed themselves](copies-that-feed-themselves.md)
+- [Feeds](feeds.md)
+- [Moving a project with no lost edit](forwarding-a-project.md)
+- [A heavy lane goes through a tree](heavy-lanes-go-through-a-tree.md)
+- [Lanes in teams](lanes-in-teams.md)
+- [Leaving a sick source](leaving-a-sick-source.md)
+- [One rule sends viewers away](one-rule-sends-viewers-away.md)
+- [Recent events in a ring: not kept](recent-events-in-memory.md)
+- [Slices on the beat](slices-on-the-beat.md)
+- [Striping a lane over several links](stripes.md)
+- [The client port and its floor](the-port-and-its-floor.md)
+- [The relay's share of the core thread](the-relays-share-of-the-core.md)
+- [Where the time goes](where-the-time-goes.md)
+
 ## Sources
 
 - [Where the server and its dependencies disagreed](dependencies.md)

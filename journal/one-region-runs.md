@@ -125,8 +125,27 @@ It uses the same layout, and `one-region-short.yaml` to keep the price down.
 
 Each count of lanes ran once, on fba52053 and the same hosts. The three runs and their set-up took 117 core-hours. None lost an event, and every subscription was level at the end. One host had over 2 cores stolen throughout. 0.5.0 was not run.
 
-[The manual](../docs/performance.md#one-region-of-40) has the table. The core thread took 0.21 cores with 8 lanes, and 0.13 with 2 or 1.
+[The table](#the-table-of-fba52053) is below. The core thread took 0.21 cores with 8 lanes, and 0.13 with 2 or 1.
 
 Fewer lanes save a fifth to a quarter of each replica, and columns of whole homes ended the earlier collapse. But Sydney's own home then refused far more. I guessed that its leaders' processors were full. Their samples said otherwise, and pointed to two limits on the size of a batch. Both have since been raised, but fewer lanes have not run on real hosts again.
 
 The script put Lantern on the first two cores of the four hosts that I looked at, as it should.
+
+## The table of fba52053
+
+One region served 440,000 viewers, and took 150,000 events a second from itself and four homes of three replicas. Commit `fba52053` ran **once** with each [count of lanes](../docs/guides/lanes.md), on the same 96 hosts, with [`one-region-short.yaml`](../bench/workloads/one-region-short.yaml). No event was lost, repeated or out of order.
+
+| What happens | 8 lanes, the default | 2 | 1 |
+|---|---|---|---|
+| Calm | 0.67 s | 0.32 s | 0.75 s |
+| A replica's cores when calm: median; busiest | 0.98; 1.34 | 0.79; 1.11 | 0.72; 1.05 |
+| An acknowledgement when calm: p50; p99 | 30; 236 ms | 29; 164 ms | 22; 578 ms |
+| The first 5 s of load | 2.3 s | 3.2 s | 3.3 s |
+| Half the viewers return: 99.9% are back after | 13.9 s | 11.8 s | 11.9 s |
+| After a 20 s cut, all is level in | 13 s | 26 s | 20 s |
+| 13 replicas are killed | 3.2 s | 6.7 s | 6.6 s |
+| Publishes refused, of 23 million | 135,000 | 461,000 | 2,032,000 |
+
+- These viewers act as pages do, with heartbeats and post-quantum TLS. So they cost more than those of 0.5.0's five-region run.
+- Four fifths of the acknowledgements come from the small homes.
+- Other tenants took over 2 cores from one host throughout.
