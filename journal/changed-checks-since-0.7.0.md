@@ -149,3 +149,16 @@ Yes, and in more cases than [its entry](bugs/unheard-home-is-not-fenced.md) gave
 - **A home forgets that it was found.** Virginia lists it and has copied it. Sydney missed its order, and lists an earlier replacement that still runs. Once Virginia has been out of reach for 10 s, the home stands aside until Virginia is back.
 - **A restore can stay fenced.** A backup stops counting as a copy as soon as any replica abroad takes its tenure for the home's. If it first meets one that missed the order, it is never taken back, until it is marked again.
 - **Its own tenure counts as a successor.** Only `yours` keeps a home from standing aside for itself. No plain way past that was found.
+
+### What followed, to e83c2c53
+
+| Change | Verdict |
+|---|---|
+| `CatchUpTest`, the mutant of duties, and the guide to lanes | **Put back.** The limit of half a region now has a test and a mutant |
+| `HostJudgeTest`'s backlog | **Still weaker.** The 10 s are back, but the wait is 457 ms. The real figure of 257 needs about 22 s, by its author's account. That follows from the planned limit |
+| The fence's promise | It now says that the newer home may stop. **It is weaker than the contract:** until an abandoned replacement has stopped, another region may pass it publishes, which are lost. The contract excuses only an old home's own clients |
+| A home keeps that it was found | It ends the first case above, and the third, for ordered homes. It has no test. Such a home is not fenced at all if every region later forgets it, and the guide no longer warns of that |
+| A silent successor is named | A new home that names no predecessor now stops for a dead replacement too, until a region dials it |
+| Suspect folders are taken back again | That eases the second case above. `soDoOldFoldersThatHaveBegunANewEpoch` is marked, so its bug is open again, as it was at 81d68029, and is listed |
+| `ReplacedHomeTest`'s `assertFencedForGood`; `RecoveryTest`, with 80 events | Stricter, and as strict |
+| Mutants of the fence, stripes, admission and settings that name other tests | As strict: the rules broken are the same, and the former tests stay. But `HiccupTest` no longer makes a queue stand. And in the former test of settings, the other regions never hear the restored log, which **nobody has explained** |
