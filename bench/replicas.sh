@@ -28,7 +28,8 @@ use_tokens_and_tls() {
 # configure REGION:REPLICAS...
 configure() {
   local region i port=$((10000 + RANDOM % 200 * 30)) # Below the ports that connections take.
-  local lanes=2 # As `lantern init` writes.
+  # As `lantern init` writes.
+  local lanes=2
   for region; do ((${region#*:} < 16)) || lanes=8; done
   printf '%s\n' 'cluster: bench' "auth: $auth" "client_tls: $client_tls" "peer_tls: $peer_tls" \
     "retention: ${RETENTION:-10m}" "lanes: ${LANES:-$lanes}" 'regions:'
