@@ -105,6 +105,10 @@ class LoggedSettingsTest {
 
   @Test
   void aHomeThatGoesBackToBeforeAWideningHasNoCopyDeleted() {
+    goBackToBeforeAWidening();
+  }
+
+  private void goBackToBeforeAWidening() {
     startWithAnEmptyList();
     var restore = backUp(voters, first);
     give(first);
@@ -116,7 +120,7 @@ class LoggedSettingsTest {
   /** A replica asks the others as it starts, so this one is sure to hear the restored log. */
   @Test
   void norOnAReplicaThatRestartsAfterwards() {
-    aHomeThatGoesBackToBeforeAWideningHasNoCopyDeleted();
+    goBackToBeforeAWidening();
 
     files.start(abroad.kill(), first);
     world.runFor(ofSeconds(15));
