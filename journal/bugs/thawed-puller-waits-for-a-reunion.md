@@ -8,4 +8,4 @@
 
 **Wrong guess.** The link's new rule for sessions was suspected, since five thaws without it had no stall.
 
-**Test.** `HeavyLaneTest#aPullerThatThawsTakesItBackWithNoLongGap`. It fails on the former code, at 2,971 ms, only when the home is nearer than the neighbours are slow to reconnect. On real processes, with the fix, 16 pauses had no such stall.
+**Test.** `HeavyCopyTest#aPullerThatThawsTakesItBackWithNoLongGap`. It fails on the former code, at 2,971 ms, only when the home is nearer than the neighbours are slow to reconnect. On real processes, with the fix, 16 pauses had no such stall.

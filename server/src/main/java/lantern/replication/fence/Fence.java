@@ -46,6 +46,9 @@ public final class Fence implements Endpoint {
   /** Counted in ticks, so that a pause of this process is not taken for another's silence. */
   private static final long SILENT_TICKS = SECONDS.toNanos(10) / TICK_NANOS;
 
+  /** Time for another region to dial a home that has just formed, if it lists that one. */
+  private static final long NEW_TICKS = SECONDS.toNanos(5) / TICK_NANOS;
+
   /** What this replica's lanes say. */
   public interface Logs {
     Holding own(long nowNanos);
@@ -240,7 +243,10 @@ public final class Fence implements Endpoint {
   private void tick(long nowNanos) {
     tickAtNanos = nowNanos + TICK_NANOS;
     hasNews = true;
+    long before = own.tenure().id();
     own = logs.own(nowNanos);
+    // What the other regions say of a home that has just formed may be about the one before it.
+    if (own.tenure().id() != before) listedUntilTick = Math.max(listedUntilTick, ticks + NEW_TICKS);
     if (own.works() && !isReplaced(own.tenure().id()))
       memory = memory.finding(own.asSighting(home), links.addressesIn(home));
     var answering = links.answering(nowNanos);

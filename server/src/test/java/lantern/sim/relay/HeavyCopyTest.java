@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One lane carries a whole home, so much depends on its one puller. */
-class HeavyLaneTest {
+class HeavyCopyTest {
   private static final int FEED = 1_500_000;
 
   private Feeds feeds;
