@@ -206,6 +206,13 @@ public final class Delivery {
     ahead.add(new Ahead(subscription, presented));
   }
 
+  /** A verdict writes to its session, whose other watches may join the list meanwhile. */
+  private void judgeThoseAhead() {
+    var waiting = List.copyOf(ahead);
+    ahead.clear();
+    for (var one : waiting) if (!one.subscription.judgeAhead(one.presented, topics)) ahead.add(one);
+  }
+
   private void takeNews() {
     inbox.drain(nowNanos);
     feeds.announce();
@@ -225,7 +232,7 @@ public final class Delivery {
     broadcasts.work(true, nowNanos);
     postponed.forEach(Subscription::retry);
     postponed.clear();
-    ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));
+    judgeThoseAhead();
     boolean needsRoom = roundsOwed > 0 && tails.isStrained();
     roundsOwed = Math.max(0, roundsOwed - 1);
     // Good news waits for its round, so a lag that hovers at the limit cannot flood the sockets.

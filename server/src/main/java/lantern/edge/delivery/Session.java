@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.seal.SealDesk;
+import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import org.jspecify.annotations.Nullable;
@@ -381,6 +382,10 @@ public final class Session extends Bag.Member {
 
   void timeLiveEvents(Frame.Published first, long events) {
     outlet.timeLiveEvents(nowNanos() - first.arrivedNanos, events);
+  }
+
+  void judgeLater(Subscription subscription, Cursor presented) {
+    delivery.judgeLater(subscription, presented);
   }
 
   long nowNanos() {

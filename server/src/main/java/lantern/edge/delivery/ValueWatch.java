@@ -177,7 +177,17 @@ final class ValueWatch extends Subscription {
     if (outdated != null && !feed.epoch().equals(outdated)) {
       outdated = isAhead && mayBeLater(epoch, feed.epoch()) ? feed.epoch() : null;
     }
+    if (outdated == null && seq != NOTHING_HELD && epoch.isLikelyLaterThan(feed.epoch()))
+      doubtTheFeed();
     return epoch.equals(feed.epoch()) ? seq < number : outdated == null;
+  }
+
+  /** The replica has gone back an epoch, as when it copies a neighbour's restored folder. */
+  private void doubtTheFeed() {
+    outdated = feed.epoch();
+    isAhead = true;
+    presentAgain(session.nowNanos());
+    session.judgeLater(this, new Cursor(epoch, seq));
   }
 
   private Cursor feedHead() {

@@ -46,7 +46,10 @@ public final class Fence implements Endpoint {
   /** Counted in ticks, so that a pause of this process is not taken for another's silence. */
   private static final long SILENT_TICKS = SECONDS.toNanos(10) / TICK_NANOS;
 
-  /** Time for another region to dial a home that has just formed, if it lists that one. */
+  /**
+   * Time for another region to dial a home that has just formed or been restored, if it lists that
+   * one.
+   */
   private static final long NEW_TICKS = SECONDS.toNanos(5) / TICK_NANOS;
 
   /** What this replica's lanes say. */
@@ -113,6 +116,7 @@ public final class Fence implements Endpoint {
   public void recall(FenceMemory stored, boolean isCopy, long nowNanos) {
     own = logs.own(nowNanos);
     kept = stored;
+    if (isCopy || own.isSuspect()) listedUntilTick = NEW_TICKS;
     memory = own.isSuspect() ? stored.withNoEndButThatOf(own.tenure().id()) : stored;
     if (isCopy)
       memory =
@@ -289,12 +293,13 @@ public final class Fence implements Endpoint {
   }
 
   /**
-   * A silent one is named only to another replacement. Any other caller may be that very home,
-   * restored or formed again at its addresses.
+   * A silent one is named only to another replacement that works. Any other caller may be that very
+   * home, restored or formed again at its addresses.
    */
   private long successorFor(Call call, Region theirs) {
     if (successors.get(theirs) instanceof Long working) return working;
-    if (call.heard == null || !call.heard.holding().tenure().isOrdered()) return 0;
+    var caller = call.heard == null ? Holding.EMPTY : call.heard.holding();
+    if (!caller.works() || !caller.tenure().isOrdered()) return 0;
     if (!(lastOrdered.get(theirs) instanceof Long silent) || !topology.has(theirs)) return 0;
     boolean isListed = topology.replicas(theirs).stream().anyMatch(id -> inPlaceOf(id) == silent);
     return isListed ? silent : 0;

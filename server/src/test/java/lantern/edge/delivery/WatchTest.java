@@ -139,6 +139,24 @@ final class WatchTest {
   }
 
   @Test
+  void norDoesOneThatGoesBackAnEpochUntilItIsKnownToBeCurrent() {
+    scene.topics.begin(Epoch.dated(1_800_000_060_000L, 2));
+    scene.topics.publish(TOPIC, 3);
+    var watcher = watch(new Start.Latest(), WatchPace.AT_ONCE);
+    scene.lagMillis = 60_000L;
+    scene.pass(1000);
+    watcher.take();
+
+    scene.topics.begin(Epoch.dated(1_800_000_000_000L, 1));
+    scene.topics.publish(TOPIC, 5);
+    assertEquals(List.of(), watcher.take());
+
+    scene.lagMillis = 0L;
+    scene.pass(1000);
+    assertTrue(watcher.take().contains("value 5"));
+  }
+
+  @Test
   void anotherEpochOfTheSameSecondIsSentOnlyOnceTheReplicaIsKnownToBeCurrent() {
     scene.lagMillis = 60_000L;
     scene.topics.begin(Epoch.dated(1_800_000_000_100L, 1));
