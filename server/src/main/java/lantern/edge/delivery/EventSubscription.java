@@ -29,6 +29,9 @@ final class EventSubscription extends Subscription {
   /** Its latest read began once the replica knew of all that the home had when it was presented. */
   private boolean isReadCertain;
 
+  /** It was answered, and the replica has since gone back to what seems an earlier epoch. */
+  private boolean doubtsTheReplica;
+
   private int pageBytes = 2 * PAGE_MIN_BYTES;
 
   EventSubscription(
@@ -137,11 +140,20 @@ final class EventSubscription extends Subscription {
           when !isAnswered() && !isReadCertain && epoch.isLikelyLaterThan(head.epoch()) -> {
         return postpone(ErrorCode.NOT_READY, nowNanos);
       }
+      case Page.OtherEpoch(Cursor head)
+          when epoch.isLikelyLaterThan(head.epoch())
+              && isAnswered()
+              && !(doubtsTheReplica && isReadCertain) -> {
+        if (!doubtsTheReplica) presentAgain(nowNanos);
+        doubtsTheReplica = true;
+        return postpone(ErrorCode.NOT_READY, nowNanos);
+      }
       case Page.OtherEpoch(Cursor head) -> reset(head, Frame.Reason.UNKNOWN_CURSOR);
       case Page.Unavailable() -> {
         return postpone(ErrorCode.OVERLOADED, nowNanos);
       }
     }
+    doubtsTheReplica = false;
     releasePage();
     return !hasEnded();
   }

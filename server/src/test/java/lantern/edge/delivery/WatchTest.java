@@ -157,6 +157,26 @@ final class WatchTest {
   }
 
   @Test
+  void norDoesItResetASubscriberUntilThen() {
+    scene.topics.begin(Epoch.dated(1_800_000_060_000L, 2));
+    scene.topics.publish(TOPIC, 3);
+    var viewer = scene.reader();
+    viewer.session.subscribe(TOPIC, new Start.Latest());
+    scene.lagMillis = 60_000L;
+    scene.pass(1000);
+    viewer.take();
+
+    scene.topics.begin(Epoch.dated(1_800_000_000_000L, 1));
+    scene.topics.publish(TOPIC, 5);
+    scene.pass(1000);
+    assertEquals(List.of(), viewer.take().stream().filter(it -> it.startsWith("reset")).toList());
+
+    scene.lagMillis = 0L;
+    scene.pass(2000);
+    assertEquals(1, viewer.take().stream().filter(it -> it.startsWith("reset")).count());
+  }
+
+  @Test
   void anotherEpochOfTheSameSecondIsSentOnlyOnceTheReplicaIsKnownToBeCurrent() {
     scene.lagMillis = 60_000L;
     scene.topics.begin(Epoch.dated(1_800_000_000_100L, 1));

@@ -57,9 +57,6 @@ public final class Copier {
   /** While no keeper hears the home, the latest epoch by its date that a neighbour is in. */
   private Epoch likeliestEpoch = Epoch.NONE;
 
-  /** The one that its copy was in when it last had any. */
-  private Epoch formerEpoch = Epoch.NONE;
-
   /** It is empty, and a neighbour that it has yet to hear may be in a later one. */
   private boolean isTooSoonToChoose;
 
@@ -96,7 +93,6 @@ public final class Copier {
   public void compareEpochs(Peers peers, boolean areAllHeard) {
     likeliestEpoch = Epoch.NONE;
     isTooSoonToChoose = false;
-    if (localLane.position() > 0) formerEpoch = localLane.mark().epoch();
     if (homeEpoch != null) return;
     for (var peer : peers.all()) if (peer.status().hasSource()) return;
     isTooSoonToChoose = !areAllHeard && localLane.position() == 0;
@@ -171,17 +167,7 @@ public final class Copier {
   private boolean seemsStale(Peer peer) {
     var mark = peer.status().mark();
     return mark.position() > 0
-        && (isTooSoonToChoose
-            || likeliestEpoch.isLikelyLaterThan(mark.epoch())
-            || wouldTakeItBack(peer));
-  }
-
-  /** A copy that has started over must not fill up from a neighbour's still older backup. */
-  private boolean wouldTakeItBack(Peer peer) {
-    return homeEpoch == null
-        && localLane.position() == 0
-        && !peer.status().hasSource()
-        && formerEpoch.isLikelyLaterThan(peer.status().mark().epoch());
+        && (isTooSoonToChoose || likeliestEpoch.isLikelyLaterThan(mark.epoch()));
   }
 
   /** Copies within a region are cheap, so a change of source needs no fence. */
