@@ -169,11 +169,11 @@ final class WatchTest {
     scene.topics.begin(Epoch.dated(1_800_000_000_000L, 1));
     scene.topics.publish(TOPIC, 5);
     scene.pass(1000);
-    assertEquals(List.of(), viewer.take().stream().filter(it -> it.startsWith("reset")).toList());
+    assertEquals(List.of(), viewer.take().stream().filter(it -> it.startsWith("UNKNOWN")).toList());
 
     scene.lagMillis = 0L;
     scene.pass(2000);
-    assertEquals(1, viewer.take().stream().filter(it -> it.startsWith("reset")).count());
+    assertEquals(1, viewer.take().stream().filter(it -> it.startsWith("UNKNOWN")).count());
   }
 
   @Test
