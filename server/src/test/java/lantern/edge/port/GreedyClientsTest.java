@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import lantern.base.access.Grant;
 import lantern.base.config.HeapPlan;
@@ -91,31 +91,27 @@ class GreedyClientsTest {
     }
   }
 
+  /** One thread accepts and serves all of them, and finds them all waiting when it goes on. */
   @Test
   void aLongPipelineOfReadsDoesNotHoldUpACrowdOfNewConnections() throws Exception {
     try (var port = port(1 << 20, "quiet", "greedy")) {
-      String read = "GET /v1/history?topic=lisbon/a HTTP/1.1\r\n" + GREEDY + "\r\n\r\n";
-      // A connection that starts with a read stays on the subscribers' thread.
+      String read = "GET /v1/history?topic=lisbon/a";
       Caller greedy = port.connect().request("GET /").expect(404, "");
-      var threadMayGoOn = new CompletableFuture<Void>();
-      var tokensCheckedAtEachPublish = new LinkedBlockingQueue<Integer>();
-      port.publisher =
-          (drafts, _, answer) -> {
-            tokensCheckedAtEachPublish.add(port.tokensChecked.get());
-            threadMayGoOn.join();
-            answer.accept(port.store(drafts));
-          };
-      String event = "{'topic':'lisbon/a','data':1}";
-      String head = "POST /v1/publish HTTP/1.1\r\n" + GREEDY + "\r\nContent-Length: ";
-      greedy.write(head + event.length() + "\r\n\r\n" + event + read.repeat(300));
-      tokensCheckedAtEachPublish.take();
-      for (int i = 0; i < 100; i++) port.connect();
-      port.connect().request("GET /").post(event, QUIET);
-      threadMayGoOn.complete(null);
+      var tokens = new CopyOnWriteArrayList<String>();
+      port.onTokenCheck = tokens::add;
+      Caller quiet;
+      try (var _ = port.holdSubscribersThread()) {
+        greedy.write((read + " HTTP/1.1\r\n" + GREEDY + "\r\n\r\n").repeat(300));
+        // The lobby is served from both ends, so the middle waits longest.
+        for (int i = 0; i < 50; i++) port.connect().request("GET /");
+        quiet = port.connect().request(read, QUIET);
+        for (int i = 0; i < 50; i++) port.connect().request("GET /");
+      }
 
-      int before = tokensCheckedAtEachPublish.take();
-      assertTrue(before < 30, before + " requests went first");
-      for (int i = 0; i <= 300; i++) greedy.expect(200, "");
+      quiet.expect(200, "");
+      int before = tokens.indexOf("quiet");
+      assertTrue(before >= 0 && before < 30, before + " requests went first");
+      for (int i = 0; i < 300; i++) greedy.expect(200, "");
     }
   }
 

@@ -13,10 +13,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -66,6 +68,7 @@ public final class Port implements AutoCloseable {
   volatile BooleanSupplier diskHasRoom = () -> true;
 
   volatile Runnable beforeTokenCheck = () -> {};
+  volatile Consumer<String> onTokenCheck = _ -> {};
   volatile Runnable beforeClockReading = () -> {};
   volatile Duration clockJump = Duration.ZERO;
   final Path folder = Files.createTempDirectory("lantern-port");
@@ -93,6 +96,7 @@ public final class Port implements AutoCloseable {
           public Verdict verify(String token) {
             beforeTokenCheck.run();
             tokensChecked.incrementAndGet();
+            onTokenCheck.accept(token);
             if (token.equals(FAULTY_TOKEN)) throw new IllegalStateException("a fault, on purpose");
             if (!isOn()) return Verdict.ANYONE;
             if (!hasKeys) return Verdict.NO_KEYS;
@@ -185,6 +189,20 @@ public final class Port implements AutoCloseable {
   /** Each has then finished with the bytes that it was reading. */
   void waitForEveryShard() throws IOException {
     for (int i = 0; i < ROOMY.shards(); i++) connect().request("GET /").expect(404, "");
+  }
+
+  /** Stops the first shard, which also accepts sockets, until the result is closed. */
+  AutoCloseable holdSubscribersThread() {
+    var isHeld = new CompletableFuture<Void>();
+    var mayGoOn = new CompletableFuture<Void>();
+    Runnable hold =
+        () -> {
+          isHeld.complete(null);
+          mayGoOn.join();
+        };
+    gateway.shards.getFirst().loop.execute(hold);
+    isHeld.join();
+    return () -> mayGoOn.complete(null);
   }
 
   static void await(BooleanSupplier condition) throws InterruptedException {
