@@ -85,6 +85,13 @@ func reconnectWait(failures int) time.Duration {
 	return backoff(failures, 500*time.Millisecond, 10*time.Second)
 }
 
+// redialWait grows only after the other addresses have had a try, or a few tries of a balancer's,
+// since a busy replica turns viewers away for the sake of those with room.
+func redialWait(failures, addresses int) time.Duration {
+	quickTries := min(15, max(3, addresses-1))
+	return reconnectWait(max(0, failures-quickTries))
+}
+
 // sleep reports whether the time passed before the context ended.
 func sleep(ctx context.Context, wait time.Duration) bool {
 	select {

@@ -93,7 +93,7 @@ func (c *connection) run(ctx context.Context) {
 			c.report(url, err)
 		}
 		addresses.failed(url)
-		sleep(ctx, reconnectWait(c.failures))
+		sleep(ctx, redialWait(c.failures, len(addresses)))
 	}
 }
 

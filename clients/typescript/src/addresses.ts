@@ -1,14 +1,14 @@
 /** For each home that only some regions serve, addresses in those regions. */
 export type Homes = Readonly<Record<string, readonly string[]>>;
 
-/** The replicas to try, in turn from a random one, so that clients spread over them. */
+/** The replicas to try, in a random order, so that the clients of a dead one spread over the rest. */
 export class Addresses {
   readonly #urls: readonly string[];
-  #index: number;
+  #index = 0;
 
   private constructor(urls: readonly string[]) {
-    this.#urls = urls;
-    this.#index = Math.floor(Math.random() * urls.length);
+    const left = [...urls];
+    this.#urls = urls.flatMap(() => left.splice(Math.floor(Math.random() * left.length), 1));
   }
 
   static of(addresses: readonly string[], scheme: 'ws' | 'http', path: string): Addresses {
@@ -34,6 +34,10 @@ export class Addresses {
   /** The same replicas, with turns of their own. */
   copy(): Addresses {
     return new Addresses(this.#urls);
+  }
+
+  get count(): number {
+    return this.#urls.length;
   }
 
   get current(): string {

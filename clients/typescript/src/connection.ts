@@ -1,5 +1,5 @@
 import { Addresses } from './addresses.ts';
-import { reconnectMs, STABLE_MS } from './backoff.ts';
+import { redialMs, STABLE_MS } from './backoff.ts';
 import { now, steadyMs } from './clock.ts';
 import { diagnoser } from './diagnosis.ts';
 import { LanternError } from './error.ts';
@@ -190,7 +190,8 @@ export class Connection {
 
   #openLater(): void {
     clearTimeout(this.#retryTimer);
-    this.#retryTimer = setTimeout(() => this.#open(), reconnectMs(this.#failures++));
+    const waitMs = redialMs(this.#failures++, this.#addresses.count);
+    this.#retryTimer = setTimeout(() => this.#open(), waitMs);
   }
 
   /** A new connection need not find out again that WebSockets to these addresses are blocked. */

@@ -315,11 +315,10 @@ test('an outage moves nobody to event streams, even if HTTP is back first', asyn
   const sockets = [await accepted(), await accepted()];
   for (const socket of sockets) socket.say(PING);
   await pass(1_000);
-  deepEqual(
-    sockets.flatMap((socket) => socket.requests()),
-    [{ type: 'heartbeat', seconds: 2 }, subscribe()],
-  );
-  equal(sockets.filter(({ closed }) => closed).length, 1, 'the check has closed its socket');
+  const sentOn = (isClosed: boolean) =>
+    sockets.filter(({ closed }) => closed === isClosed).map((socket) => socket.requests());
+  deepEqual(sentOn(true), [[{ type: 'heartbeat', seconds: 2 }]], 'the check has closed its socket');
+  deepEqual(sentOn(false), [[subscribe()]]);
 });
 
 test('falls back within 45 s behind a proxy that ignores sockets', async (t) => {

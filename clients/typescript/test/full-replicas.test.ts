@@ -1,11 +1,8 @@
 import { ok } from 'node:assert/strict';
 import { test } from 'node:test';
-import { knownBug } from '../../test/marks.ts';
 import { range, scene } from './fakes.ts';
 
-test('a page finds one of 12 replicas with room within 10 s, though 28 are dead or full', {
-  ...knownBug('slow-return-to-full-replicas'),
-}, async (t) => {
+test('a page finds one of 12 replicas with room within 10 s, though 28 are dead or full', async (t) => {
   const { dialled } = scene(t, { addresses: range(40).map((i) => `http://replica-${i}`) });
   const lostAtMs = Date.now();
 
@@ -19,4 +16,24 @@ test('a page finds one of 12 replicas with room within 10 s, though 28 are dead 
 
   const awayMs = (await dialled()).openedAtMs - lostAtMs;
   ok(awayMs <= 10_000, `it was away for ${awayMs} ms`);
+});
+
+test('a page that a balancer sends to busy replicas dials five times in 2 s', async (t) => {
+  const { dialled } = scene(t, { addresses: ['http://balancer'] });
+  const lostAtMs = Date.now();
+
+  for (const _ of range(4)) (await dialled()).hangUp();
+
+  const awayMs = (await dialled()).openedAtMs - lostAtMs;
+  ok(awayMs <= 2_000, `it was away for ${awayMs} ms`);
+});
+
+test('a page slows down once all 40 replicas seem to be gone', async (t) => {
+  const { dialled } = scene(t, { addresses: range(40).map((i) => `http://replica-${i}`) });
+  const lostAtMs = Date.now();
+
+  for (const _ of range(40)) (await dialled()).hangUp();
+
+  const awayMs = Date.now() - lostAtMs;
+  ok(awayMs >= 60_000, `it dialled 40 times in ${awayMs} ms`);
 });

@@ -47,6 +47,15 @@ def backoff(failures: int, first: float = 0.5, longest: float = 10) -> float:
     return random.uniform(0, min(longest, first * 2 ** min(failures, 16)))
 
 
+def redial_wait(failures: int, addresses: int) -> float:
+    """Grows only after the other addresses have had a try, or a few tries of a balancer's.
+
+    A busy replica turns viewers away for the sake of those with room.
+    """
+    quick_tries = min(15, max(3, addresses - 1))
+    return backoff(max(0, failures - quick_tries))
+
+
 def _checked(addresses: str | Sequence[str]) -> tuple[str, ...]:
     urls = []
     for address in [addresses] if isinstance(addresses, str) else addresses:

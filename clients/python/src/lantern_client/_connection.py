@@ -4,7 +4,7 @@ from time import monotonic
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import ConnectionClosed
 
-from ._addresses import Addresses, backoff
+from ._addresses import Addresses, redial_wait
 from ._errors import LanternError
 from ._session import HEARTBEAT_S, Session, Shared
 from ._stream import Stream
@@ -68,7 +68,7 @@ class Connection:
                     message = f"cannot connect to {url}: {str(error) or repr(error)}"
                     self._shared.on_error(LanternError("unreachable", message))
             self._addresses.failed(url)
-            await asyncio.sleep(backoff(self._failures))
+            await asyncio.sleep(redial_wait(self._failures, len(self._addresses)))
             self._failures += 1
 
     async def _serve(self, url: str) -> None:

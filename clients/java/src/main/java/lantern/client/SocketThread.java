@@ -70,6 +70,15 @@ final class SocketThread extends Thread {
     return PendingEvents.backoffMillis(ThreadLocalRandom.current(), failures, 500, 10_000);
   }
 
+  /**
+   * Grows only after the other addresses have had a try, or a few tries of a balancer's, since a
+   * busy replica turns viewers away for the sake of those with room.
+   */
+  private long redialMillis(int failuresBefore) {
+    int quickTries = Math.min(15, Math.max(3, addresses.size() - 1));
+    return backoffMillis(Math.max(0, failuresBefore - quickTries));
+  }
+
   /** A socket has one stream of a topic, so it refuses a second reader of it. */
   boolean tryAdd(TopicReader reader) {
     synchronized (readers) {
@@ -104,7 +113,7 @@ final class SocketThread extends Thread {
     for (; !openReaders().isEmpty(); Collections.rotate(turns, 1)) {
       try {
         attempt(turns.getFirst());
-        if (!openReaders().isEmpty()) sleep(backoffMillis(failures++));
+        if (!openReaders().isEmpty()) sleep(redialMillis(failures++));
       } catch (InterruptedException e) {
         // Closing the subscriber cuts a wait short, and has ended every reader.
       } catch (RuntimeException | Error e) {

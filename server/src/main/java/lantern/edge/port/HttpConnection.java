@@ -51,11 +51,12 @@ import lantern.edge.port.publishing.Publishes;
 import lantern.edge.port.publishing.Screen;
 import lantern.edge.port.publishing.Upload;
 import lantern.edge.port.wire.ClientWire;
+import lantern.edge.port.wire.Tls;
 import lantern.edge.port.wire.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */
-final class HttpConnection extends Client implements Publishes.Asker {
+final class HttpConnection extends Client implements Publishes.Asker, Tls.Requests {
   private static final Set<String> SUBSCRIBER_PATHS = Set.of("/v1/ws", "/v1/events");
   private static final String REFUSAL_HEADER = "lantern-refusal";
 
@@ -126,7 +127,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     wire.channel().pipeline().addLast("http", connection.decoder);
     wire.channel().pipeline().addLast("routes", connection);
-    wire.keepOutputWhile(connection::owesReplies);
+    wire.keepOutputFor(connection);
     connection.closeIfIdle();
     return connection;
   }
@@ -188,9 +189,15 @@ final class HttpConnection extends Client implements Publishes.Asker {
     replies.takeNoMore();
   }
 
-  /** To whole requests. One that is half read has its place in the queue too. */
-  private boolean owesReplies() {
+  /** One that is half read has its place in the queue too. */
+  @Override
+  public boolean areOwedReplies() {
     return replies.size() > (reading instanceof Reading.Publish ? 1 : 0);
+  }
+
+  @Override
+  public boolean isOneHalfRead() {
+    return decoder != null && decoder.isMidRequest();
   }
 
   /** A publisher that can only come back here then pays for few handshakes. */
@@ -483,7 +490,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private void stopReading() {
     reading = new Reading.Nothing();
     cancelAlarm();
-    wire.keepOutputWhile(null);
+    wire.keepOutputFor(null);
   }
 
   /** In this order, bytes that the decoder holds reach the next handler as they are. */

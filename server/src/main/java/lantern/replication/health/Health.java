@@ -79,6 +79,7 @@ public final class Health implements Endpoint {
   private boolean isUnready;
   private boolean mayBeSplit;
   private LongSupplier viewerCount = () -> 0;
+  private LongSupplier lobbyNanos = () -> 0;
   private int viewers;
   private long countAtNanos = Long.MIN_VALUE;
   private boolean isOvertaken;
@@ -197,6 +198,16 @@ public final class Health implements Endpoint {
   /** Says where to learn how many viewers it has. The core thread asks. */
   public void countViewers(LongSupplier count) {
     viewerCount = count;
+  }
+
+  /** Says where to learn how long new sockets wait at its client port. The core thread asks. */
+  public void watchLobby(LongSupplier waitNanos) {
+    lobbyNanos = waitNanos;
+  }
+
+  /** The same figure at most of its neighbours, if they have said. */
+  public OptionalLong lobbyNanosElsewhere() {
+    return neighbours.lobbyNanos();
   }
 
   /** Whether a lane has stopped here for want of room, and goes on at a neighbour. */
@@ -498,7 +509,8 @@ public final class Health implements Endpoint {
             vitals.toTell(),
             vitals.diskStillNanos(),
             new HealthBeat.Load(placement.lanesLed(), viewers),
-            allotment);
+            allotment,
+            lobbyNanos.getAsLong());
     // Among many, small news comes just in time to serve as the slow beat.
     long smallNewsNanos = isLarge() ? REST_NANOS - 2 * BEAT_NANOS : REST_NANOS / 2;
     if (own.isNewsAfter(told, nowNanos - toldAtNanos >= smallNewsNanos)) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param duties how many lanes it leads or pulls
  * @param diskStillNanos its disk has had work and ended none of it for no longer than this
  * @param load null from release 0.5.0, which does not say
+ * @param lobbyNanos how long its client port will take to start the sockets that wait there
  */
 record HealthBeat(
     boolean isBusy,
@@ -23,9 +24,10 @@ record HealthBeat(
     Waits waits,
     long diskStillNanos,
     @Nullable Load load,
-    Allotment allotment) {
+    Allotment allotment,
+    long lobbyNanos) {
   static final HealthBeat UNHEARD =
-      new HealthBeat(false, State.AWAY, 0, Waits.NONE, Waits.UNKNOWN, null, Allotment.UNTOLD);
+      new HealthBeat(false, State.AWAY, 0, Waits.NONE, Waits.UNKNOWN, null, Allotment.UNTOLD, Waits.UNKNOWN);
 
   // Each heartbeat is a packet to every neighbour, so only a large change is told at once.
   private static final Waits.Tolerance LARGE =
@@ -34,6 +36,11 @@ record HealthBeat(
   private static final Waits.Tolerance SMALL =
       new Waits.Tolerance(
           25, MICROSECONDS.toNanos(30), MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(30));
+
+  /** A storm then costs each neighbour about a dozen heartbeats. */
+  private static final int LOBBY_NEWS_PART = 5;
+
+  private static final long LOBBY_NEWS_NANOS = MILLISECONDS.toNanos(250);
 
   /** The order is part of the peer format. */
   enum State {
@@ -72,10 +79,12 @@ record HealthBeat(
         in.hasMore() ? new Load(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE)) : null;
     var attention = in.hasMore() ? in.choice(Attention.values()) : Attention.ALERT;
     var allotment = in.hasMore() ? Allotment.read(in) : Allotment.UNTOLD;
+    boolean isDistrusted = in.hasMore() && in.flag();
+    long lobbyNanos = in.hasMore() ? Waits.readFigure(in) : Waits.UNKNOWN;
     return new Addressed(
-        new HealthBeat(isBusy, state, duties, waits, diskStillNanos, load, allotment),
+        new HealthBeat(isBusy, state, duties, waits, diskStillNanos, load, allotment, lobbyNanos),
         attention,
-        in.hasMore() && in.flag());
+        isDistrusted);
   }
 
   byte[] encode(Attention attention, boolean isDistrusted) {
@@ -84,7 +93,7 @@ record HealthBeat(
     out.number(diskStillNanos);
     if (load == null) return out.toBytes();
     allotment.write(out.number(load.lanesLed).number(load.viewers).choice(attention));
-    return out.flag(isDistrusted).toBytes();
+    return out.flag(isDistrusted).number(lobbyNanos).toBytes();
   }
 
   /**
@@ -97,6 +106,8 @@ record HealthBeat(
         || !Objects.equals(load, told.load)
         || !allotment.isNear(told.allotment, isSmallDue ? SMALL : LARGE)
         || diskStillNanos != told.diskStillNanos
+        || Math.abs(lobbyNanos - told.lobbyNanos)
+            > Math.min(lobbyNanos, told.lobbyNanos) / LOBBY_NEWS_PART + LOBBY_NEWS_NANOS
         || !waits.isNear(told.waits, isSmallDue ? SMALL : LARGE);
   }
 }

@@ -125,6 +125,21 @@ final class Neighbours {
     return OptionalLong.of(sum / (ids.size() + 1));
   }
 
+  /**
+   * At least half of the neighbours that take clients start a new socket within this time. Empty if
+   * there is none, or most have not said.
+   */
+  OptionalLong lobbyNanos() {
+    long[] sorted =
+        heard.values().stream()
+            .filter(it -> it.state() == State.WELL || it.state() == State.SICK)
+            .mapToLong(HealthBeat::lobbyNanos)
+            .sorted()
+            .toArray();
+    long median = sorted.length == 0 ? Waits.UNKNOWN : sorted[(sorted.length - 1) / 2];
+    return median == Waits.UNKNOWN ? OptionalLong.empty() : OptionalLong.of(median);
+  }
+
   /** Grows whenever a neighbour comes or goes, or its state or its duties change. */
   long changes() {
     return changes;

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import lantern.KnownBug;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -28,7 +27,6 @@ class EarlyTlsCloseTest {
   }
 
   @Test
-  @KnownBug("early-tls-close-misses-answers")
   void aPublishIsAnsweredAfterACloseNotifyOfTls12() throws Exception {
     var caller = port.connectOver(plain, "TLSv1.2").post(EVENT);
     Runnable answer = answers.take();
@@ -41,7 +39,6 @@ class EarlyTlsCloseTest {
   }
 
   @Test
-  @KnownBug("short-tls-record-gets-400")
   void aPipelinedPublishIsStoredThoughABareFinFollowsItsShortLastRecord() throws Exception {
     var caller = port.connectOver(plain, "TLSv1.3").post(EVENT);
     Runnable first = answers.take();

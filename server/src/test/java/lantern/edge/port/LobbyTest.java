@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class LobbyTest {
@@ -58,6 +59,64 @@ class LobbyTest {
     work(60_000, true);
     assertTrue(lobby.isEmpty());
     assertTrue(sentAway.stream().allMatch(it -> it.startsWith("viewer")));
+  }
+
+  @Test
+  void aStormThatFillsTheOthersAsMuchIsKeptHoweverLong() {
+    arrive("viewer", 14_000);
+    lobby.compareWith(OptionalLong.of(MILLISECONDS.toNanos(6000)));
+    work(1000, false);
+    assertEquals(MILLISECONDS.toNanos(6000), lobby.waitNanos(nowNanos));
+    work(6000, false);
+    assertEquals(14_000, started.size());
+  }
+
+  @Test
+  void aSlowerReplicaKeepsWhatItCanFinishWithTheOthers() {
+    arrive("viewer", 14_000);
+    lobby.compareWith(OptionalLong.of(MILLISECONDS.toNanos(2000)));
+    work(1000, false);
+    assertEquals(MILLISECONDS.toNanos(2500), lobby.waitNanos(nowNanos));
+    assertEquals(14_000 - 2000 - 5000, sentAway.size());
+  }
+
+  @Test
+  void onceItIsFullANewViewerGoesAtOnceAndANewPublisherStarts() {
+    arrive("viewer", 14_000);
+    lobby.compareWith(OptionalLong.of(0));
+    work(1000, false);
+    sentAway.clear();
+    arrive("viewer", 10);
+    arrive("publisher", 1);
+    work(1, false);
+    assertTrue(started.contains("publisher0"));
+    assertEquals("viewer9", sentAway.getFirst());
+  }
+
+  @Test
+  void nobodyGoesBeforeTheOthersCanHaveToldOfTheirOwnCrowds() {
+    arrive("viewer", 14_000);
+    lobby.compareWith(OptionalLong.of(0));
+    work(999, false);
+    assertEquals(List.of(), sentAway);
+  }
+
+  @Test
+  void aFewSocketsOutlastAPauseOfTheProcess() {
+    arrive("publisher", 30);
+    lobby.compareWith(OptionalLong.of(0));
+    nowNanos += MILLISECONDS.toNanos(5000);
+    work(15, false);
+    assertEquals(30, started.size());
+  }
+
+  @Test
+  void socketsWhoseClientsHaveLeftTakeNoTurn() {
+    var picky = new Lobby<String>(2, it -> it.equals("here") && started.add(it), sentAway::add, 0);
+    for (int i = 0; i < 100; i++) picky.add("left", true, 0);
+    picky.add("here", true, 0);
+    picky.work(false, 1);
+    assertEquals(List.of("here"), started);
   }
 
   private void arrive(String kind, int count) {

@@ -1,7 +1,9 @@
 package lantern.edge.port;
 
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** Lends the simulator those of the port's rules that need no socket. */
 public final class PortRules {
@@ -11,13 +13,21 @@ public final class PortRules {
   public static final class Entrance<T> {
     private final Lobby<T> lobby;
 
-    public Entrance(int startsAtATime, Consumer<T> start, Consumer<T> sendAway, long nowNanos) {
-      lobby = new Lobby<>(startsAtATime, start, sendAway, nowNanos);
+    public Entrance(int startsAtATime, Predicate<T> tryStart, Consumer<T> sendAway, long nowNanos) {
+      lobby = new Lobby<>(startsAtATime, tryStart, sendAway, nowNanos);
     }
 
-    /** Under TLS its first bytes do not show it to be a viewer's. */
+    /** Its first bytes show it to be a browser's. */
     public void add(T socket, long nowNanos) {
-      lobby.add(socket, false, nowNanos);
+      lobby.add(socket, true, nowNanos);
+    }
+
+    public void compareWith(OptionalLong elsewhereNanos) {
+      lobby.compareWith(elsewhereNanos);
+    }
+
+    public long waitNanos(long nowNanos) {
+      return lobby.waitNanos(nowNanos);
     }
 
     /** Returns whether more wait. */

@@ -6,18 +6,21 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
-import lantern.KnownBug;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
-/** Under TLS, only Chromium's WebSockets can be told from publishers' sockets. */
+/** Under TLS, only browsers can be told from publishers, so a proxy's viewers cannot. */
 class UntoldSocketsTest {
   /** Those that were started, or sent to try another replica. */
   private final List<String> served = new ArrayList<>();
 
   private final Lobby<String> lobby = new Lobby<>(2, served::add, served::add, 0);
 
+  UntoldSocketsTest() {
+    lobby.compareWith(OptionalLong.of(0));
+  }
+
   @Test
-  @KnownBug("publisher-waits-inside-a-storm")
   void aPublisherThatDialsInTheMidstOfAStormStartsWithinASecond() {
     arrive("viewer", 5000);
     arrive("publisher", 1);
@@ -29,7 +32,6 @@ class UntoldSocketsTest {
   }
 
   @Test
-  @KnownBug("pages-time-out-on-a-starved-replica")
   void aStarvedThreadStartsOrSendsAwayEveryViewerBeforeItsPageGivesUp() {
     arrive("viewer", 1000);
 

@@ -13,7 +13,7 @@ class HeartbeatTest {
 
   @Test
   void itComesBackWhole() {
-    var beat = beat(new HealthBeat.Load(2, 9000), new Allotment(11, 12));
+    var beat = beat(new HealthBeat.Load(2, 9000), new Allotment(11, 12), 13);
     assertEquals(
         new HealthBeat.Addressed(beat, Attention.RESTING, true),
         HealthBeat.read(new WireReader(beat.encode(Attention.RESTING, true))));
@@ -24,7 +24,7 @@ class HeartbeatTest {
     var out = new WireWriter().flag(true).number(0).choice(State.SICK).number(3);
     WAITS.write(out.number(40));
     out.number(8).number(2).number(9000).choice(Attention.WATCHING);
-    var beat = beat(new HealthBeat.Load(2, 9000), Allotment.UNTOLD);
+    var beat = beat(new HealthBeat.Load(2, 9000), Allotment.UNTOLD, Waits.UNKNOWN);
     assertEquals(
         new HealthBeat.Addressed(beat, Attention.WATCHING, false),
         HealthBeat.read(new WireReader(out.toBytes())));
@@ -35,11 +35,11 @@ class HeartbeatTest {
     var out = new WireWriter().flag(true).number(1L << 29).choice(State.SICK).number(3);
     WAITS.write(out.number(40));
     assertEquals(
-        beat(null, Allotment.UNTOLD),
+        beat(null, Allotment.UNTOLD, Waits.UNKNOWN),
         HealthBeat.read(new WireReader(out.number(8).toBytes())).beat());
   }
 
-  private static HealthBeat beat(HealthBeat.Load load, Allotment allotment) {
-    return new HealthBeat(true, State.SICK, 3, WAITS, 8, load, allotment);
+  private static HealthBeat beat(HealthBeat.Load load, Allotment allotment, long lobbyNanos) {
+    return new HealthBeat(true, State.SICK, 3, WAITS, 8, load, allotment, lobbyNanos);
   }
 }

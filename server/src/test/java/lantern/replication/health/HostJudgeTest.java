@@ -40,7 +40,7 @@ class HostJudgeTest {
 
   @Test
   void aWaitIsHeldAgainstThoseWhoHaveDuties() {
-    var idle = new HealthBeat(false, State.WELL, 0, waits(2), 0, null, Allotment.UNTOLD);
+    var idle = new HealthBeat(false, State.WELL, 0, waits(2), 0, null, Allotment.UNTOLD, 0);
     Collections.fill(neighbours, idle);
     assertEquals(Stall.PROCESSOR, verdict(own(waits(400), 0)));
 
@@ -140,7 +140,7 @@ class HostJudgeTest {
 
   private static HealthBeat beat(Waits waits, long withheldMillis) {
     var allotment = new Allotment(MILLISECONDS.toNanos(withheldMillis), 0);
-    return new HealthBeat(false, State.WELL, 1, waits, 0, null, allotment);
+    return new HealthBeat(false, State.WELL, 1, waits, 0, null, allotment, 0);
   }
 
   private static HostJudge.OwnFigures own(Waits waits, long withheldMillis) {

@@ -26,6 +26,7 @@ final class Onlooker {
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
   private static final long LONGEST_BACKOFF_NANOS = SECONDS.toNanos(10);
   private static final int MOST_DOUBLINGS = 4;
+  private static final int QUICK_TRIES = 3;
   private static final int ROUND_TRIP_EVERY_SECONDS = 5;
   private static final int MOVES_ONCE_IN_SECONDS = 1000;
   private static final long NOT_YET = Long.MAX_VALUE;
@@ -86,7 +87,8 @@ final class Onlooker {
   void noteHungUp() {
     scores.add(liveFromNanos == NOT_YET ? Count.TURNED_AWAY : Count.DROPPED, 1);
     detach();
-    long ceilingNanos = FIRST_BACKOFF_NANOS << Math.min(failures++, MOST_DOUBLINGS + 1);
+    int doublings = Math.clamp(failures++ - QUICK_TRIES, 0, MOST_DOUBLINGS + 1);
+    long ceilingNanos = FIRST_BACKOFF_NANOS << doublings;
     world.time.after(
         world.random.nextLong(Math.min(ceilingNanos, LONGEST_BACKOFF_NANOS)), this::dial);
   }

@@ -34,6 +34,8 @@ final class PaidPort {
         () ->
             shards.stream().flatMapToLong(it -> it.delivery.mostServedAsOfNanos().stream()).min());
     process.replica.countViewers(this::realViewers);
+    process.replica.watchLobby(
+        () -> shards.stream().mapToLong(PaidShard::lobbyWaitNanos).max().orElse(0));
   }
 
   PaidShard nextShard() {

@@ -47,7 +47,7 @@ final class PaidShard {
             nowNanos());
     this.lobby =
         new PortRules.Entrance<>(
-            TLS_STARTS_AT_A_TIME, PaidSocket::start, PaidSocket::hangUp, nowNanos());
+            TLS_STARTS_AT_A_TIME, PaidSocket::tryStart, PaidSocket::hangUp, nowNanos());
     this.tickAtNanos = processor.time.nowNanos();
     loop.schedule(0, this::tick);
   }
@@ -58,6 +58,10 @@ final class PaidShard {
 
   int viewers() {
     return members.size();
+  }
+
+  long lobbyWaitNanos() {
+    return lobby.waitNanos(nowNanos());
   }
 
   void adopt(PaidSocket socket) {
@@ -84,6 +88,7 @@ final class PaidShard {
     delivery.setLinger(
         port.rules.lingerNanos(delivery.takeLiveTurns() * scale, nowNanos()),
         PortRules.WRITE_NANOS * scale);
+    lobby.compareWith(port.process.replica.lobbyNanosElsewhere());
     var asked = port.process.replica.dismissals();
     double seconds = Math.min(1, (processor.time.nowNanos() - askedAtNanos) / 1e9);
     askedAtNanos = processor.time.nowNanos();

@@ -33,8 +33,9 @@ final class PaidSocket implements Outlet {
   }
 
   /** It has left the lobby. */
-  void start() {
+  boolean tryStart() {
     if (!hasClientLeft) shard.loop.read(this::shakeHands);
+    return !hasClientLeft;
   }
 
   void askRoundTrip() {

@@ -14,6 +14,9 @@ final class ClientTimers {
   private static final int LONGEST_SLACK_S = 10;
   private static final int MOST_DOUBLINGS = 4;
 
+  /** Of a client that knows one address, a balancer's. */
+  private static final int QUICK_TRIES = 3;
+
   /** No heartbeat allows less silence than this. */
   static final long LEAST_SILENCE_MICROS = silenceMicros(1);
 
@@ -44,7 +47,7 @@ final class ClientTimers {
 
   /** Counts a failure, and gives the wait before the next try. */
   long failed(RandomGenerator random) {
-    return backoffMillis(failures++, random);
+    return backoffMillis(Math.max(0, failures++ - QUICK_TRIES), random);
   }
 
   /** Frames that come in time on a connection that has lasted end the extra patience. */

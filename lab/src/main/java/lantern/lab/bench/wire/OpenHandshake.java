@@ -26,8 +26,11 @@ final class OpenHandshake extends Splitter {
   /** A version, 32 random bytes, and a session id of 32. */
   private static final int HELLO_START_BYTES = 2 + 32 + 1 + 32;
 
-  /** TLS_AES_128_GCM_SHA256, which is a browser's first choice, and no compression. */
-  private static final byte[] SUITES = HexFormat.of().parseHex("000213010100");
+  /**
+   * A made-up suite, by which the server knows a browser; TLS_AES_128_GCM_SHA256, which is a
+   * browser's first choice; and no compression.
+   */
+  private static final byte[] SUITES = HexFormat.of().parseHex("00043a3a13010100");
 
   /** Those of BoringSSL's client, but for TLS 1.2. */
   private static final byte[] EXTENSIONS =

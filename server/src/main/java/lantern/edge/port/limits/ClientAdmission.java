@@ -2,6 +2,7 @@ package lantern.edge.port.limits;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -73,6 +74,9 @@ public final class ClientAdmission {
       new Counters(Stream.of(Reason.values()).map(JsonWriter::wireName));
 
   public volatile Supplier<Dismissals> dismissals = () -> Dismissals.NONE;
+
+  /** How long a new socket waits at most other replicas, if they have said. */
+  public volatile Supplier<OptionalLong> lobbyWaitElsewhere = OptionalLong::empty;
 
   /** While this holds, no subscriber may stay. */
   public volatile BooleanSupplier isFenced = () -> false;

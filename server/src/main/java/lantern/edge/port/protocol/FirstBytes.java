@@ -3,30 +3,44 @@ package lantern.edge.port.protocol;
 /** What a socket's first bytes show of its purpose, before anything is spent on it. */
 public final class FirstBytes {
   public static final String WEB_SOCKET = "GET /v1/ws";
+  public static final String EVENT_STREAM = "GET /v1/events";
 
   private static final char HANDSHAKE_RECORD = 22;
 
   /** Past a ClientHello's headers, version and random bytes (RFC 8446, section 4.1.2). */
   private static final int SESSION_ID_AT = 43;
 
-  /** The whole extension of RFC 7301, with no other protocol in its list. */
-  private static final String OFFERS_ONLY_HTTP_1 = "\0\20\0\13\0\11\10http/1.1";
+  /** The extension of RFC 9345. */
+  private static final int DELEGATED_CREDENTIALS = 34;
 
   private FirstBytes() {}
 
   /**
-   * False if it may be a publisher's. Under TLS only a browser can be told. Its first cipher is a
-   * made-up one (RFC 8701), and it offers HTTP/2 for everything but a WebSocket.
+   * False if it may be a backend's. Under TLS only a browser can be told: the first cipher of
+   * Chromium and Safari is a made-up one (RFC 8701), and Firefox offers delegated credentials.
    *
    * @param start one character for each byte
    */
-  public static boolean areOfAWebSocket(String start) {
-    if (start.startsWith(WEB_SOCKET)) return true;
-    if (start.length() <= SESSION_ID_AT || start.charAt(0) != HANDSHAKE_RECORD) return false;
-    int cipherAt = SESSION_ID_AT + 1 + start.charAt(SESSION_ID_AT) + 2;
-    return cipherAt + 1 < start.length()
-        && (start.charAt(cipherAt) & 0xf) == 0xa
-        && start.charAt(cipherAt) == start.charAt(cipherAt + 1)
-        && start.contains(OFFERS_ONLY_HTTP_1);
+  public static boolean areOfAViewer(String start) {
+    if (start.startsWith(WEB_SOCKET) || start.startsWith(EVENT_STREAM)) return true;
+    if (start.isEmpty() || start.charAt(0) != HANDSHAKE_RECORD) return false;
+    int ciphersAt = SESSION_ID_AT + 1 + byteAt(start, SESSION_ID_AT);
+    int firstCipher = pairAt(start, ciphersAt + 2);
+    if ((firstCipher & 0xf) == 0xa && firstCipher >> 8 == (firstCipher & 0xff)) return true;
+    int compressionsAt = ciphersAt + 2 + pairAt(start, ciphersAt);
+    int extensionsAt = compressionsAt + 1 + byteAt(start, compressionsAt) + 2;
+    for (int at = extensionsAt; at < start.length(); at += 4 + pairAt(start, at + 2)) {
+      if (pairAt(start, at) == DELEGATED_CREDENTIALS) return true;
+    }
+    return false;
+  }
+
+  private static int pairAt(String bytes, int at) {
+    return byteAt(bytes, at) << 8 | byteAt(bytes, at + 1);
+  }
+
+  /** A hello that is cut short reads as zeros from there. */
+  private static int byteAt(String bytes, int at) {
+    return at < bytes.length() ? bytes.charAt(at) : 0;
   }
 }

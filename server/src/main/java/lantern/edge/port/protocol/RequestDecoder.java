@@ -62,6 +62,10 @@ public final class RequestDecoder extends HttpRequestDecoder {
     return internalBuffer().isReadable();
   }
 
+  public boolean isMidRequest() {
+    return headBytes > 0 || hasMore();
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {

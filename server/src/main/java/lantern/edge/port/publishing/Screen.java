@@ -1,11 +1,14 @@
 package lantern.edge.port.publishing;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
 import lantern.base.access.Access;
 import lantern.base.cluster.Region;
 import lantern.base.fairness.RecentUse;
@@ -52,6 +55,9 @@ public final class Screen {
   private static final byte[] ELSEWHERE =
       HttpReply.of(new Refusal(ErrorCode.NOT_READY, ClientAdmission.Reason.HANDSHAKES.advice))
           .asLastOnItsConnection();
+
+  private static final String EVENT_STREAM_HEADERS =
+      "content-type: text/event-stream\r\ncache-control: no-store\r\n";
 
   private static final String PUBLISH = "POST /v1/publish ";
   private static final String BEARER = ": Bearer ";
@@ -105,14 +111,27 @@ public final class Screen {
     if (!start.startsWith("GET ")) turnstile.charge(Toll.SERVED, nowNanos);
     if (isOverBudget && isLate) channel.attr(STALE).set(true);
     if (isPublisher) return Verdict.PUBLISHERS;
-    return FirstBytes.areOfAWebSocket(start) ? Verdict.VIEWERS : Verdict.ANY_SHARD;
+    return FirstBytes.areOfAViewer(start) ? Verdict.VIEWERS : Verdict.ANY_SHARD;
   }
 
   /** Before closing a socket unread. If its input has ended, it may only have finished sending. */
   public static void refuse(Channel channel, ByteBuffer scratch) {
     String start = Newcomer.peek(channel, scratch);
     if (start.startsWith(PUBLISH)) Newcomer.answer(channel, REFUSAL, scratch);
-    if (start.startsWith(FirstBytes.WEB_SOCKET)) Newcomer.answer(channel, ELSEWHERE, scratch);
+    else if (isBareEventStream(start)) Newcomer.answer(channel, emptyStream(), scratch);
+    else if (start.startsWith("GET ")) Newcomer.answer(channel, ELSEWHERE, scratch);
+  }
+
+  /** No proxy has asked for a 503, which would make a browser give the stream up for good. */
+  private static boolean isBareEventStream(String request) {
+    return request.startsWith(FirstBytes.EVENT_STREAM)
+        && !request.toLowerCase(Locale.ROOT).contains("\nlantern-refusal: 503");
+  }
+
+  private static byte[] emptyStream() {
+    String retry = "retry: " + ThreadLocalRandom.current().nextInt(300, 1000) + "\n";
+    return new HttpReply(200, EVENT_STREAM_HEADERS, retry.getBytes(US_ASCII))
+        .asLastOnItsConnection();
   }
 
   /**

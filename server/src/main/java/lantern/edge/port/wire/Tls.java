@@ -13,7 +13,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
@@ -24,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  * whole. What a {@link ClientWire} writes is sealed by the same engine, but passes no pipeline.
  */
 public final class Tls extends SslHandler {
+  /** What the reader of a connection knows of its requests. */
+  public interface Requests {
+    /** To whole requests. */
+    boolean areOwedReplies();
+
+    boolean isOneHalfRead();
+  }
+
   /** Sits between the handler and the socket. */
   private final class WriteCounter extends ChannelOutboundHandlerAdapter {
     @Override
@@ -38,13 +45,14 @@ public final class Tls extends SslHandler {
   /** An alert of TLS 1.3 takes 19 bytes, and the JDK pads it to 35. */
   private static final int ALERT_MAX_BYTES = 64;
 
+  private static final int ALERT = 21;
   private static final int APPLICATION_DATA = 23;
 
   private final Channel channel;
-  private @Nullable BooleanSupplier owesReplies;
+  private @Nullable Requests requests;
   private boolean isHolding;
   private boolean isPaused;
-  private boolean hasInputEndedInPause;
+  private boolean isInputsEndHeld;
   private boolean hasRead;
   private boolean hasShakenHands;
   private int queuedWrites;
@@ -75,7 +83,10 @@ public final class Tls extends SslHandler {
   /** Netty would drop the records that wait. */
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-    if (isPaused && event instanceof ChannelInputShutdownEvent) hasInputEndedInPause = true;
+    boolean mayEndARequest =
+        isHolding && requests != null && requests.isOneHalfRead() && channel.config().isAutoRead();
+    if ((isPaused || mayEndARequest) && event instanceof ChannelInputShutdownEvent)
+      isInputsEndHeld = true;
     else super.userEventTriggered(context, event);
   }
 
@@ -91,41 +102,50 @@ public final class Tls extends SslHandler {
     // From the pipeline's head this would ask for a read, which closes a socket whose input ended.
     if (channel.pipeline().context(this) instanceof ChannelHandlerContext own)
       own.fireChannelReadComplete();
-    if (hasInputEndedInPause)
-      channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    retryInputsEnd();
+  }
+
+  private void retryInputsEnd() {
+    if (!isInputsEndHeld) return;
+    isInputsEndHeld = false;
+    channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
   }
 
   /**
    * In TLS 1.3 a client's {@code close_notify} ends only its own direction (RFC 8446, section 6.1),
-   * but Netty's engine ends both as soon as it reads one. So the engine is not given it while this
-   * holds. Null ends that.
+   * but Netty's engine ends both as soon as it reads one, as TLS 1.2 must. So the engine is not
+   * given it while these are owed replies. Null ends that.
    */
-  void holdCloseNotifyWhile(@Nullable BooleanSupplier owesReplies) {
-    this.owesReplies = owesReplies;
+  void holdCloseNotifyFor(@Nullable Requests requests) {
+    this.requests = requests;
   }
 
   /** Call it when a record that was held back may now be due. */
   void retryHeldRecord() {
     if (!isHolding) return;
     isHolding = false;
-    channel.eventLoop().execute(() -> channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER));
+    Runnable retry =
+        () -> {
+          channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+          retryInputsEnd();
+        };
+    channel.eventLoop().execute(retry);
   }
 
   /** While reads are off, whole requests may wait in the decoder. */
   private boolean isOutputNeeded() {
-    return owesReplies != null && (owesReplies.getAsBoolean() || !channel.config().isAutoRead());
+    return requests != null && (requests.areOwedReplies() || !channel.config().isAutoRead());
   }
 
   /**
-   * Its type is encrypted, but it is short and nothing follows it. Data that looks the same waits
-   * only for the next byte, or for the replies to earlier requests.
+   * TLS 1.3 encrypts its type, but it is short and nothing follows it. Data that looks the same
+   * waits only for the next byte, or for the replies to earlier requests.
    */
   private static boolean mayBeCloseNotify(ByteBuf in) {
     int length = in.readableBytes() - HEADER_BYTES;
-    return length > 0
-        && length <= ALERT_MAX_BYTES
-        && in.getByte(in.readerIndex()) == APPLICATION_DATA
-        && in.getUnsignedShort(in.readerIndex() + 3) == length;
+    if (length <= 0 || in.getUnsignedShort(in.readerIndex() + 3) != length) return false;
+    int type = in.getByte(in.readerIndex());
+    return type == ALERT || (type == APPLICATION_DATA && length <= ALERT_MAX_BYTES);
   }
 
   /**
