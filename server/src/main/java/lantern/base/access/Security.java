@@ -1,6 +1,7 @@
 package lantern.base.access;
 
 import io.netty.handler.ssl.SslContext;
+import java.security.interfaces.RSAKey;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -110,6 +111,10 @@ public final class Security implements AutoCloseable {
     return clientKeys
         .flatMap(it -> ClientDoubts.about(it.get().own(), clientHost, authorities, clock.instant()))
         .map(CLIENTS_REFUSE::concat);
+  }
+
+  public boolean hasRsaKeyForClients() {
+    return clientKeys.filter(it -> it.get().own().getPublicKey() instanceof RSAKey).isPresent();
   }
 
   /** When the certificates now in use run out, by setting. */

@@ -47,7 +47,8 @@ record Reading(
     Meters.Snapshot meters,
     NetworkReport network,
     List<String> keyTroubles,
-    Map<String, Instant> certificateExpiries) {
+    Map<String, Instant> certificateExpiries,
+    boolean rsaForClients) {
 
   static final String VERSION =
       Objects.requireNonNullElse(Reading.class.getPackage().getImplementationVersion(), "unknown");
@@ -135,7 +136,8 @@ record Reading(
         upgrade(),
         inForce.refusal().orElse(null),
         inForce.pending(),
-        replica.oldMachines().stream().map(OldMachineView::of).toList());
+        replica.oldMachines().stream().map(OldMachineView::of).toList(),
+        rsaForClients);
   }
 
   private ReplicaState.Upgrade upgrade() {

@@ -95,7 +95,8 @@ public final class ReplicaProbe {
         parts.meters().snapshot(nowNanos),
         parts.network().get(),
         parts.security().troubles(),
-        parts.security().certificateExpiries());
+        parts.security().certificateExpiries(),
+        parts.security().hasRsaKeyForClients());
   }
 
   private Optional<String> notReady(ReplicaReport report) {

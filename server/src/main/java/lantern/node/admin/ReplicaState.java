@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param configRefusal why it has not taken up its changed config file
  * @param configPending what that file would delete, and so waits for an order
  * @param oldMachines those of replaced homes, as far as it knows
+ * @param rsaForClients its {@code client_tls} certificate has an RSA key
  */
 public record ReplicaState(
     String replica,
@@ -62,7 +63,8 @@ public record ReplicaState(
     Upgrade upgrade,
     @Nullable String configRefusal,
     List<String> configPending,
-    List<OldMachineView> oldMachines) {
+    List<OldMachineView> oldMachines,
+    boolean rsaForClients) {
 
   /** Older releases report none of these lists. */
   public ReplicaState {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +28,9 @@ final class StatusScreen {
   private static final int PROBLEMS_MAX = 10;
   private static final int BOTTLENECKS_MAX = 5;
   private static final int NAMES_MAX = 3;
+  private static final String RSA_IS_DEAR =
+      "an RSA certificate in client_tls makes each handshake about four times dearer, and so slows a"
+          + " storm of reconnects; use an EC (P-256) one";
 
   private StatusScreen() {}
 
@@ -38,7 +42,11 @@ final class StatusScreen {
             bottlenecks(view.bottlenecks()),
             view.upgrade().hasFinished() ? "" : Terminal.oneLine(view.upgrade().describe()),
             oldMachines(view.oldMachines()),
-            guardsOnDataVolumes(view),
+            note(
+                view,
+                state -> state.disk().hasGuard(GuardState.ON_DATA_VOLUME),
+                GuardState.ON_DATA_VOLUME.advice()),
+            note(view, ReplicaState::rsaForClients, RSA_IS_DEAR),
             problems(view.problems()))
         .filter(part -> !part.isEmpty())
         .collect(joining("\n\n"));
@@ -179,16 +187,16 @@ final class StatusScreen {
         : "";
   }
 
-  private static String guardsOnDataVolumes(ClusterView view) {
+  /** Advice that is no problem, and so leaves the exit code alone. */
+  private static String note(ClusterView view, Predicate<ReplicaState> applies, String advice) {
     var replicas =
         view.regions().stream()
             .flatMap(region -> region.states().stream())
-            .filter(state -> state.disk().hasGuard(GuardState.ON_DATA_VOLUME))
+            .filter(applies)
             .map(ReplicaState::replica)
             .toList();
     if (replicas.isEmpty()) return "";
-    return Terminal.oneLine(
-        "Note on " + names(replicas) + ": " + GuardState.ON_DATA_VOLUME.advice());
+    return Terminal.oneLine("Note on " + names(replicas) + ": " + advice);
   }
 
   private static String problems(List<Problem> problems) {

@@ -27,7 +27,8 @@ record HealthBeat(
     Allotment allotment,
     long lobbyNanos) {
   static final HealthBeat UNHEARD =
-      new HealthBeat(false, State.AWAY, 0, Waits.NONE, Waits.UNKNOWN, null, Allotment.UNTOLD, Waits.UNKNOWN);
+      new HealthBeat(
+          false, State.AWAY, 0, Waits.NONE, Waits.UNKNOWN, null, Allotment.UNTOLD, Waits.UNKNOWN);
 
   // Each heartbeat is a packet to every neighbour, so only a large change is told at once.
   private static final Waits.Tolerance LARGE =

@@ -163,7 +163,7 @@ class PastCapacityTest {
     loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
     assertEquals(Verdict.PUBLISHERS, verdicts.getFirst());
     assertEquals(
-        List.of(Verdict.NOWHERE, Verdict.PUBLISHERS, Verdict.ANY_SHARD), verdicts.subList(19, 22));
+        List.of(Verdict.NOWHERE, Verdict.PUBLISHERS, Verdict.VIEWERS), verdicts.subList(19, 22));
   }
 
   private void answerAll() {

@@ -27,6 +27,7 @@ public final class States {
   public List<String> detouredHomes = List.of();
   public ReplicaState.Column column;
   public ReplicaState.Upgrade upgrade = new ReplicaState.Upgrade(4, 4, 4, null, 0, null);
+  public boolean rsaForClients;
   public long uptimeMs = 60_000;
   public List<String> silentNeighbours = List.of();
   public String version = "1.0";
@@ -85,7 +86,8 @@ public final class States {
         upgrade,
         null,
         List.of(),
-        oldMachines);
+        oldMachines,
+        rsaForClients);
   }
 
   /** The last {@code down} replicas do not answer. */

@@ -21,6 +21,17 @@ import org.junit.jupiter.api.Test;
 
 class StatusScreenTest {
   @Test
+  void saysThatAnRsaCertificateIsDearAndCallsItNoProblem() {
+    var lisbon = new States("lisbon", 3);
+    lisbon.rsaForClients = true;
+
+    String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
+
+    assertTrue(screen.contains("RSA certificate in client_tls makes each handshake about four"));
+    assertTrue(screen.endsWith("No problems."), screen);
+  }
+
+  @Test
   void showsEachRegionOnceAndPutsWhatStopsEventsFirst() {
     var lisbon = new States("lisbon", 40);
     lisbon.homes = List.of(home("lisbon", "live", 12), home("sydney", "cut_off", 9000));

@@ -27,7 +27,8 @@ class ClientTimersTest {
   @Test
   void theWaitDoublesUntilAConnectionHasLastedTenSeconds() {
     var waits = Stream.generate(() -> timers.failed(ceiling)).limit(10).toList();
-    assertEquals(List.of(500L, 500L, 500L, 500L, 1000L, 2000L, 4000L, 8000L, 10_000L, 10_000L), waits);
+    assertEquals(
+        List.of(500L, 500L, 500L, 500L, 1000L, 2000L, 4000L, 8000L, 10_000L, 10_000L), waits);
 
     timers.connected(0);
     timers.disconnected(9 * SECOND);

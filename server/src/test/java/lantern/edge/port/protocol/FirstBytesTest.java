@@ -15,7 +15,8 @@ class FirstBytesTest {
 
   private static String hello(String firstCipher, String extensions) {
     String hex = "16030107000100" + "06fc0303" + "aa".repeat(32) + "20" + "aa".repeat(32) + "0002";
-    return new String(HexFormat.of().parseHex(hex + firstCipher + "0100ffff" + extensions), ISO_8859_1);
+    return new String(
+        HexFormat.of().parseHex(hex + firstCipher + "0100ffff" + extensions), ISO_8859_1);
   }
 
   @Test
