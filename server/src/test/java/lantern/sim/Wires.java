@@ -66,6 +66,12 @@ public final class Wires {
 
   public Rewrite rewrite = (_, frame, _) -> List.of(frame);
 
+  /**
+   * While the machine at a listed address is out of reach, datagrams go to any other that has
+   * called under its id, as a real session's do.
+   */
+  public boolean answersCallers = Boolean.getBoolean("answerCallers");
+
   private final World world;
   private final Path[][] paths;
 

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,7 +26,7 @@ import lantern.base.peer.Network;
 import lantern.base.peer.Service;
 
 /** The peer port: links over TCP, and datagrams over UDP. Use it on its loop, except to listen. */
-public final class PeerNetwork implements Network, Datagrams {
+public final class PeerNetwork implements Network {
   /** Takes each frame and datagram that arrives. */
   public interface Inbox {
     /** The frame is good only until this returns. */
@@ -104,7 +104,7 @@ public final class PeerNetwork implements Network, Datagrams {
   }
 
   /** See {@link TenureCheck}. Call it before it listens. */
-  public void judgeTenuresBy(LongSupplier own, LongPredicate isShunned) {
+  public void judgeTenuresBy(LongSupplier own, BiPredicate<ReplicaId, Long> isShunned) {
     channels.tenures = new TenureCheck(own, isShunned);
   }
 
@@ -131,39 +131,8 @@ public final class PeerNetwork implements Network, Datagrams {
     return addresses.asListed(peer);
   }
 
-  @Override
-  public void send(ReplicaId to, byte[] datagram) {
-    datagrams.send(to, datagram);
-  }
-
-  @Override
-  public void sendTimed(ReplicaId to, byte[] datagram, int timeOffset) {
-    datagrams.sendTimed(to, datagram, timeOffset);
-  }
-
-  @Override
-  public long unreadNanos(long nowNanos) {
-    return datagrams.unreadNanos(nowNanos);
-  }
-
-  @Override
-  public long overflows() {
-    return datagrams.overflows();
-  }
-
-  @Override
-  public int maxBytes(ReplicaId to) {
-    return datagrams.maxBytes(to);
-  }
-
-  @Override
-  public boolean isReliable(ReplicaId to) {
-    return datagrams.isReliable(to);
-  }
-
-  @Override
-  public void fallsBehind(ReplicaId to, boolean queues) {
-    datagrams.fallsBehind(to, queues);
+  public Datagrams datagrams() {
+    return datagrams;
   }
 
   /** Ends a turn. Datagrams are timed as they are sealed, and some of them may go over TCP. */

@@ -1,9 +1,10 @@
 package lantern.node.net;
 
 import java.nio.ByteBuffer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import lantern.base.cluster.ReplicaId;
 
 /**
  * Keeps the machines of a replaced home off every link but the one that tells them so. They may
@@ -11,12 +12,12 @@ import java.util.function.LongSupplier;
  *
  * @param own the tenure to greet with, or 0
  */
-record TenureCheck(LongSupplier own, LongPredicate isShunned) {
+record TenureCheck(LongSupplier own, BiPredicate<ReplicaId, Long> isShunned) {
   /** For a gateway, which has no folder. */
-  static final TenureCheck NONE = new TenureCheck(() -> 0, _ -> false);
+  static final TenureCheck NONE = new TenureCheck(() -> 0, (_, _) -> false);
 
   boolean refuses(Greeting peer) {
-    return !peer.isForFence() && isShunned.test(peer.tenure());
+    return !peer.isForFence() && isShunned.test(peer.from(), peer.tenure());
   }
 
   /** Passes a peer's frames on, until its home is replaced. */

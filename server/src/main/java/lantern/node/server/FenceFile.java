@@ -64,10 +64,15 @@ final class FenceFile {
   }
 
   private record Contents(
-      List<Row> replaced, List<Row> found, List<PlaceRow> places, Footing footing) {
+      List<Row> replaced,
+      List<Row> heirs,
+      List<Row> found,
+      List<PlaceRow> places,
+      Footing footing) {
     Contents {
       requireNonNull(footing);
       replaced = List.copyOf(replaced);
+      heirs = List.copyOf(heirs);
       found = List.copyOf(found);
       places = List.copyOf(places);
     }
@@ -89,6 +94,7 @@ final class FenceFile {
       written =
           new FenceMemory(
               contents.replaced.stream().map(Row::toSighting).toList(),
+              contents.heirs.stream().map(Row::toSighting).toList(),
               contents.found.stream().map(Row::toSighting).toList(),
               contents.places.stream().map(PlaceRow::toPlace).toList(),
               contents.footing);
@@ -107,6 +113,7 @@ final class FenceFile {
     var contents =
         new Contents(
             newest.replaced().stream().map(Row::of).toList(),
+            newest.heirs().stream().map(Row::of).toList(),
             newest.found().stream().map(Row::of).toList(),
             newest.places().stream().map(PlaceRow::of).toList(),
             newest.footing());

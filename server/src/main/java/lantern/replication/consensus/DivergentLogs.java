@@ -109,7 +109,7 @@ final class DivergentLogs {
     for (var id : List.copyOf(rivals)) {
       if (!(heard.get(id) instanceof Heard(_, var theirs)) || current(id).isPresent()) continue;
       var tenure = Tenure.UNNAMED.orElseThatOf(theirs.lineage(), group.lane.id().home());
-      if (theirs.lineage().root().equals(ownLineage().root()) || !host.fence.shuns(tenure.id()))
+      if (theirs.lineage().root().equals(ownLineage().root()) || !host.fence.shuns(id, tenure.id()))
         continue;
       heard.remove(id);
       rivals.remove(id);
@@ -285,7 +285,7 @@ final class DivergentLogs {
    * different voters they can, so one goes on only if it is plainly the region's.
    */
   boolean isStray() {
-    return isStray || !host.goneOnWithout.isEmpty() || host.fence.isFenced();
+    return isStray || !host.goneOnWithout.isEmpty() || host.fence.barsLeading();
   }
 
   /**
@@ -322,7 +322,7 @@ final class DivergentLogs {
 
   /** What is wrong and what to do, if any rival is in the way. */
   Optional<String> trouble() {
-    if (host.fence.isFenced()) return host.fence.trouble();
+    if (host.fence.barsLeading()) return host.fence.trouble();
     String cure = "move its data folder aside, and start it on an empty one";
     if (!host.goneOnWithout.isEmpty()) {
       return Optional.of(

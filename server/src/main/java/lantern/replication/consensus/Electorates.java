@@ -24,6 +24,7 @@ final class Electorates implements Mandates {
   /** A mandate must fit a datagram, beside the message that it comes with. */
   private static final int LANDMARKS_SHOWN = 5;
 
+  private final GroupContext host;
   private final Topology topology;
   private final List<Group> groups;
   private final Map<LaneId, Lane> lanes = new HashMap<>();
@@ -33,8 +34,9 @@ final class Electorates implements Mandates {
   /**
    * @param lanes every lane that the region keeps
    */
-  Electorates(Topology topology, List<Group> groups, List<Lane> lanes) {
-    this.topology = topology;
+  Electorates(GroupContext host, List<Group> groups, List<Lane> lanes) {
+    this.host = host;
+    this.topology = host.topology;
     this.groups = groups;
     this.reported = new ReportedVoters(topology);
     topology.follow(() -> lanes.forEach(lane -> this.lanes.put(lane.id(), lane)));
@@ -67,6 +69,16 @@ final class Electorates implements Mandates {
           mandate.voters());
     }
     return false;
+  }
+
+  @Override
+  public long ownTenure() {
+    return host.tenures.ownId();
+  }
+
+  @Override
+  public boolean shuns(ReplicaId speaker, long tenure) {
+    return host.fence.shuns(speaker, tenure);
   }
 
   @Override

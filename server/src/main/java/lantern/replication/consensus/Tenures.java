@@ -42,6 +42,11 @@ final class Tenures implements Fence.Logs {
         group.incarnation().isSuspect());
   }
 
+  /** As of this moment, or 0 while no lane has an entry. */
+  long ownId() {
+    return first().map(it -> it.tenure().id()).orElse(0L);
+  }
+
   @Override
   public Tenure copied(Region home) {
     for (Lane lane : host.witnesses.lanes()) {

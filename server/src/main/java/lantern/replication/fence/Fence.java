@@ -3,13 +3,16 @@ package lantern.replication.fence;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -17,7 +20,6 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.WireReader;
-import lantern.base.topic.Epoch;
 import lantern.replication.fence.FenceLinks.Call;
 import lantern.replication.history.Tenure;
 
@@ -32,9 +34,13 @@ import lantern.replication.history.Tenure;
  * <p>A tenure that no region has found cannot be dated, so nothing may end it for good. It
  * <b>stands aside</b> while the other regions' files list another: it is fenced until one dials it.
  *
+ * <p>The other regions do not wait for that. Once a home has an <b>heir</b>, which is a tenure that
+ * some replica has found since an order, they shun any other that calls under its ids.
+ *
  * <p>A backup of a replaced home may be restored on purpose. So a copy is <b>taken back</b> if it
  * stands where the new home stood, which a replica that dials that address can tell it. It then
- * gives way to the new home or, if the home is restored as a whole, starts a tenure of its own.
+ * gives way to the new home or, if the home is restored as a whole, starts a tenure of its own. A
+ * folder that is only suspect may be an old machine's own, so it is let in only to give way.
  */
 public final class Fence implements Endpoint {
   private static final System.Logger LOG = System.getLogger(Fence.class.getName());
@@ -74,9 +80,6 @@ public final class Fence implements Endpoint {
   /** For each other home, the ordered tenure that works at its listed addresses just now. */
   private final Map<Region, Long> successors = new HashMap<>();
 
-  /** For each other home, the last tenure that it has both found and known to be ordered. */
-  private final Map<Region, Long> lastOrdered = new HashMap<>();
-
   /** Until then it does not stand aside, since another region has taken it for the home. */
   private long listedUntilTick;
 
@@ -89,6 +92,10 @@ public final class Fence implements Endpoint {
   private volatile Holding own = Holding.EMPTY;
   private volatile FenceMemory memory = FenceMemory.NONE;
   private volatile FenceMemory kept = FenceMemory.NONE;
+
+  /** The tenures that name an heir as their predecessor, while all of theirs are silent. */
+  private volatile Set<Long> claimants = Set.of();
+
   private volatile boolean isFenced;
   private volatile long shownTenure;
 
@@ -117,11 +124,8 @@ public final class Fence implements Endpoint {
     own = logs.own(nowNanos);
     kept = stored;
     if (isCopy || own.isSuspect()) listedUntilTick = NEW_TICKS;
-    memory = own.isSuspect() ? stored.withNoEndButThatOf(own.tenure().id()) : stored;
-    if (isCopy)
-      memory =
-          memory.with(
-              new Footing(stored.footing().asideTenure(), stored.footing().foundTenure(), true));
+    memory = own.isSuspect() ? stored.tellingOnlyOf(own.tenure().id()) : stored;
+    if (isCopy) memory = memory.with(new Footing(stored.footing().asideTenure(), true));
     judgeOwn(nowNanos);
   }
 
@@ -140,16 +144,35 @@ public final class Fence implements Endpoint {
     return isFenced;
   }
 
+  /** It is fenced, or was let in only to give way to its neighbours. */
+  public boolean barsLeading() {
+    return isFenced || (isTakenBack() && !memory.footing().isCopy());
+  }
+
+  private boolean isTakenBack() {
+    return takenBackTenure != 0 && takenBackTenure == own.tenure().id();
+  }
+
   /** Safe on any thread. */
   public boolean isReplaced(long tenure) {
     return memory.isReplaced(tenure);
   }
 
   /**
-   * Whether a peer of that tenure is refused all links but the fence's. A new home does not wait
-   * for another region to take it up. Safe on any thread.
+   * Whether a peer of that tenure is refused all links but the fence's, and is passed no publish.
+   * Safe on any thread.
    */
-  public boolean shuns(long tenure) {
+  public boolean shuns(ReplicaId peer, long tenure) {
+    if (hasEnded(tenure)) return true;
+    if (tenure == 0 || !isAbroad(peer)) return false;
+    var known = memory;
+    return known.hasHeir(topology.regionOf(peer))
+        && !known.isHeir(tenure)
+        && !claimants.contains(tenure);
+  }
+
+  /** A new home does not wait for another region to take it up. */
+  private boolean hasEnded(long tenure) {
     return isReplaced(tenure) || own.tenure().predecessors().contains(tenure);
   }
 
@@ -173,9 +196,14 @@ public final class Fence implements Endpoint {
         .toList();
   }
 
-  /** What is wrong and what to do, if this replica is fenced. */
+  /** What is wrong and what to do, if this replica may not lead. */
   public Optional<String> trouble() {
-    if (!isFenced) return Optional.empty();
+    if (!barsLeading()) return Optional.empty();
+    if (!isFenced) {
+      return Optional.of(
+          "its folder has gone back to before %s was replaced, so it waits for a leader of the new home. If that lasts, start it on an empty folder. If it is a backup that you restore, mark it"
+              .formatted(home));
+    }
     if (standsAside()) {
       return Optional.of(
           "it is fenced: another region's config file lists other machines as %s, and they were formed with `lantern form --accept-loss`. If you gave this replica up, stop it, and keep the folder if you want its events. If it is the right one, give every region the file that lists it, and it goes on"
@@ -221,17 +249,14 @@ public final class Fence implements Endpoint {
     var peer = link.peer();
     if (topology.has(peer) && topology.regionOf(peer).equals(message.home())) {
       replace(message.replaced());
+      memory = memory.withHeirs(message.heirs(), own.tenure().id());
       if (call.dialled != null && !call.dialled.equals(home)) {
         hasAnswer = true;
         find(message, call.addresses);
       }
     }
     if (!message.isExempt() && memory.endOf(message.tenure()).orElse(null) instanceof Sighting end)
-      replace(
-          List.of(
-              end.with(
-                  peer,
-                  message.isFenced() && !mayBeRestored(message.holding(), message.isCopy()))));
+      replace(List.of(end.with(peer, message.isFenced() && !message.mayBeTakenBack())));
     judgeOwn(nowNanos);
   }
 
@@ -261,6 +286,7 @@ public final class Fence implements Endpoint {
     var wanted = answering.stream().filter(this::isWorthAProbe).map(it -> it.link.peer()).toList();
     links.probeOneOf(wanted, nowNanos);
     noteSuccessors(answering);
+    noteClaimants(answering);
     links.tick(it -> it.holding().works() && !isReplaced(it.tenure()), nowNanos);
     judgeOwn(nowNanos);
   }
@@ -272,42 +298,55 @@ public final class Fence implements Endpoint {
     if (tenure.isOrdered() && !memory.hasFound(tenure.id())) replace(memory.foundOf(answer.home()));
     replacePredecessorsOf(tenure, answer.home());
     memory = memory.finding(answer.holding().asSighting(answer.home()), addresses);
+    noteHeir(answer);
+  }
+
+  /** A home that has had an order may since have been restored, or formed with none. */
+  private void noteHeir(FenceMessage answer) {
+    if (memory.isHeir(answer.tenure())) return;
+    if (answer.holding().tenure().isOrdered() || memory.hasHeir(answer.home()))
+      memory =
+          memory.withHeirs(List.of(answer.holding().asSighting(answer.home())), own.tenure().id());
+  }
+
+  /** A region that cannot dial a newer home must be able to copy it. */
+  private void noteClaimants(List<Call> answering) {
+    var shown = answering.stream().map(call -> requireNonNull(call.heard).holding().tenure());
+    claimants =
+        Stream.concat(shown, copied.values().stream())
+            .filter(it -> it.predecessors().stream().anyMatch(memory::isHeir))
+            .filter(this::arePredecessorsSilent)
+            .map(Tenure::id)
+            .collect(toUnmodifiableSet());
   }
 
   private void noteSuccessors(List<Call> answering) {
     successors.clear();
     for (var call : answering) {
       var heard = requireNonNull(call.heard);
-      if (!heard.home().equals(call.dialled) || !isAbroad(call)) continue;
-      if (heard.holding().tenure().isOrdered()
-          && speaksForItsHome(heard)
-          && call.addresses.equals(links.addressesIn(heard.home())))
-        successors.put(heard.home(), heard.tenure());
+      if (!heard.home().equals(call.dialled) || !isAbroad(call.link.peer())) continue;
+      if (!speaksForItsHome(heard) || !call.addresses.equals(links.addressesIn(heard.home())))
+        continue;
+      noteHeir(heard);
+      if (heard.holding().tenure().isOrdered()) successors.put(heard.home(), heard.tenure());
     }
-    copied.forEach(
-        (other, tenure) -> {
-          if (tenure.isOrdered() && memory.hasFound(tenure.id()))
-            lastOrdered.put(other, tenure.id());
-        });
-    lastOrdered.putAll(successors);
   }
 
   /**
-   * A silent one is named only to another replacement that works. Any other caller may be that very
-   * home, restored or formed again at its addresses.
+   * A silent one is named only to a caller that works. Any other may be that very home, while it is
+   * being restored or formed again at its addresses.
    */
   private long successorFor(Call call, Region theirs) {
     if (successors.get(theirs) instanceof Long working) return working;
     var caller = call.heard == null ? Holding.EMPTY : call.heard.holding();
-    if (!caller.works() || !caller.tenure().isOrdered()) return 0;
-    if (!(lastOrdered.get(theirs) instanceof Long silent) || !topology.has(theirs)) return 0;
+    long silent = memory.present(theirs).map(Sighting::tenure).orElse(0L);
+    if (!caller.works() || !memory.isHeir(silent) || !topology.has(theirs)) return 0;
     boolean isListed = topology.replicas(theirs).stream().anyMatch(id -> inPlaceOf(id) == silent);
     return isListed ? silent : 0;
   }
 
-  /** Whether its other end is a listed replica of another region. */
-  private boolean isAbroad(Call call) {
-    var peer = call.link.peer();
+  /** Whether it is a listed replica of another region. */
+  private boolean isAbroad(ReplicaId peer) {
     return topology.has(peer) && !topology.regionOf(peer).equals(home);
   }
 
@@ -323,10 +362,13 @@ public final class Fence implements Endpoint {
   private void reviewCopy(Region other) {
     var tenure = logs.copied(other);
     copied.put(other, tenure);
-    boolean areSilent =
-        tenure.predecessors().stream()
-            .allMatch(id -> ticks - heardAtTick.getOrDefault(id, 0L) > SILENT_TICKS);
-    if (areSilent && !isReplaced(tenure.id())) replacePredecessorsOf(tenure, other);
+    if (arePredecessorsSilent(tenure) && !isReplaced(tenure.id()))
+      replacePredecessorsOf(tenure, other);
+  }
+
+  private boolean arePredecessorsSilent(Tenure tenure) {
+    return tenure.predecessors().stream()
+        .allMatch(id -> ticks - heardAtTick.getOrDefault(id, 0L) > SILENT_TICKS);
   }
 
   private void replacePredecessorsOf(Tenure tenure, Region itsHome) {
@@ -354,9 +396,7 @@ public final class Fence implements Endpoint {
     if (call.dialled != null || !topology.has(peer)) return false;
     if (!topology.regionOf(peer).equals(heard.home())) return false;
     if (isReplaced(heard.tenure()))
-      return !heard.isExempt()
-          && mayBeRestored(heard.holding(), heard.isCopy())
-          && inPlaceOf(peer) != 0;
+      return !heard.isExempt() && heard.mayBeTakenBack() && inPlaceOf(peer) != 0;
     if (heard.home().equals(home)) return false;
     return heard.standsAside() || (speaksForItsHome(heard) && !memory.hasFound(heard.tenure()));
   }
@@ -370,31 +410,26 @@ public final class Fence implements Endpoint {
         .orElse(0L);
   }
 
-  /** A home that went back to a snapshot out of reach has recovered since, in another epoch. */
-  private boolean mayBeRestored(Holding holding, boolean isCopy) {
-    var last = memory.endOf(holding.tenure().id()).map(Sighting::epoch).orElse(Epoch.NONE);
-    return isCopy
-        || holding.isSuspect()
-        || (!last.equals(Epoch.NONE) && !last.equals(holding.epoch()));
-  }
-
-  /** A region that dials this replica lists it, whatever it has found so far. */
+  /**
+   * A region that dials this replica lists it, whatever it has found so far. An heir never stands
+   * aside, since an order can replace it.
+   */
   private void reviewFooting(long tenure, long nowNanos) {
-    var abroad = links.answering(nowNanos).stream().filter(this::isAbroad).toList();
+    var abroad = links.answering(nowNanos).stream().filter(it -> isAbroad(it.link.peer())).toList();
     var heard = abroad.stream().map(call -> requireNonNull(call.heard)).toList();
     boolean isTaken = heard.stream().anyMatch(it -> it.yours() == tenure);
-    long found = memory.footing().foundTenure();
-    if (heard.stream().anyMatch(it -> it.successor() == tenure)) found = tenure;
-    if (isTaken || found == tenure || abroad.stream().anyMatch(call -> call.dialled == null)) {
+    if (isTaken
+        || memory.isHeir(tenure)
+        || abroad.stream().anyMatch(call -> call.dialled == null)) {
       listedUntilTick = ticks + SILENT_TICKS;
-      memory = memory.with(new Footing(0, found, memory.footing().isCopy() && !isTaken));
+      memory = memory.with(new Footing(0, memory.footing().isCopy() && !(isTaken && own.works())));
     } else if (ticks >= listedUntilTick && heard.stream().anyMatch(this::namesASuccessor)) {
-      memory = memory.with(new Footing(tenure, found, memory.footing().isCopy()));
+      memory = memory.with(new Footing(tenure, memory.footing().isCopy()));
     }
   }
 
   private boolean namesASuccessor(FenceMessage message) {
-    return message.successor() != 0 && !shuns(message.successor());
+    return message.successor() != 0 && !hasEnded(message.successor());
   }
 
   private boolean standsAside() {
@@ -406,8 +441,8 @@ public final class Fence implements Endpoint {
     long tenure = own.tenure().id();
     boolean isReplaced = isReplaced(tenure);
     if (!isReplaced && tenure != 0) reviewFooting(tenure, nowNanos);
-    boolean mayBeRestored = isReplaced && mayBeRestored(own, memory.footing().isCopy());
-    if (mayBeRestored && standsInAnothersPlace(nowNanos)) takenBackTenure = tenure;
+    if (isReplaced && mayBeTakenBack(nowNanos) && standsInAnothersPlace(nowNanos))
+      takenBackTenure = tenure;
     boolean wasFenced = isFenced;
     isFenced = (isReplaced && tenure != takenBackTenure) || standsAside();
     shownTenure = tenure == takenBackTenure ? 0 : tenure;
@@ -415,6 +450,18 @@ public final class Fence implements Endpoint {
     if (wasFenced && !isFenced)
       LOG.log(
           System.Logger.Level.INFO, "the other regions take it for this home, so it is not fenced");
+  }
+
+  /** One disk of the new home may have gone back, unmarked, to before the order. */
+  private boolean mayBeTakenBack(long nowNanos) {
+    return memory.footing().isCopy()
+        || (own.isSuspect() && hearsANeighbourOfALaterTenure(nowNanos));
+  }
+
+  private boolean hearsANeighbourOfALaterTenure(long nowNanos) {
+    return links.answering(nowNanos).stream()
+        .map(call -> requireNonNull(call.heard))
+        .anyMatch(it -> it.home().equals(home) && it.tenure() != 0 && !isReplaced(it.tenure()));
   }
 
   /** A caller may have yet to hear that the tenure which it found here has ended too. */
@@ -432,17 +479,17 @@ public final class Fence implements Endpoint {
             .present(theirs)
             .map(Sighting::tenure)
             .orElseGet(() -> copied.getOrDefault(theirs, Tenure.UNNAMED).id());
-    long tenure = own.tenure().id();
     return new FenceMessage(
         home,
         own,
-        isFenced && kept.isReplaced(tenure),
-        tenure != 0 && tenure == takenBackTenure,
+        isFenced && kept.isReplaced(own.tenure().id()),
+        isTakenBack(),
         standsAside(),
         memory.footing().isCopy(),
         yours,
         successorFor(call, theirs),
         call.inItsPlace,
-        memory.replaced());
+        memory.replaced(),
+        memory.heirs());
   }
 }

@@ -15,18 +15,24 @@ import lantern.base.cluster.ReplicaId;
  * What a replica keeps on disk about homes' tenures.
  *
  * @param replaced the tenures that an order has ended. Replicas tell each other of these.
+ * @param heirs those that any replica has found at listed addresses, from a home's first order on,
+ *     and that have not been replaced since. Replicas tell each other of these too.
  * @param found those that this replica has itself found working, at the addresses in its config
  *     file. The latest comes last. Its order is all that tells an earlier tenure from a later one,
  *     so no clock decides, and no other replica is told.
  * @param places where the voters of those were found
  */
 public record FenceMemory(
-    List<Sighting> replaced, List<Sighting> found, List<Place> places, Footing footing) {
+    List<Sighting> replaced,
+    List<Sighting> heirs,
+    List<Sighting> found,
+    List<Place> places,
+    Footing footing) {
   public static final FenceMemory NONE =
-      new FenceMemory(List.of(), List.of(), List.of(), Footing.FIRM);
+      new FenceMemory(List.of(), List.of(), List.of(), List.of(), Footing.FIRM);
 
   /** Past these, the oldest are forgotten. */
-  private static final int REPLACED_MAX = 64;
+  private static final int TOLD_MAX = 64;
 
   private static final int FOUND_MAX_PER_HOME = 8;
 
@@ -42,6 +48,14 @@ public record FenceMemory(
 
   boolean isReplaced(long tenure) {
     return !replaced.isEmpty() && endOf(tenure).isPresent();
+  }
+
+  boolean isHeir(long tenure) {
+    return heirs.stream().anyMatch(it -> it.tenure() == tenure);
+  }
+
+  boolean hasHeir(Region home) {
+    return !heirs.isEmpty() && heirs.stream().anyMatch(it -> it.home().equals(home));
   }
 
   List<Sighting> foundOf(Region home) {
@@ -78,7 +92,7 @@ public record FenceMemory(
                         && (it.tenure() != latest.tenure()
                             || latest.machines().contains(it.voter())));
     return new FenceMemory(
-        replaced, next.found, Stream.concat(kept, added.stream()).toList(), footing);
+        replaced, heirs, next.found, Stream.concat(kept, added.stream()).toList(), footing);
   }
 
   private boolean hasPlace(long tenure, ReplicaId voter) {
@@ -93,6 +107,7 @@ public record FenceMemory(
     var others = found.stream().filter(it -> !it.home().equals(latest.home()));
     return new FenceMemory(
         replaced,
+        heirs,
         Stream.concat(others, Stream.concat(kept, Stream.of(latest))).toList(),
         places,
         footing);
@@ -103,23 +118,40 @@ public record FenceMemory(
    */
   FenceMemory replacing(List<Sighting> ended, long own) {
     if (replaced.containsAll(ended)) return this;
-    var all =
-        Stream.concat(replaced.stream(), ended.stream())
-            .collect(toMap(Sighting::tenure, it -> it, Sighting::mergedWith))
-            .values()
-            .stream()
-            .sorted(
-                Comparator.comparing((Sighting it) -> it.tenure() != own)
-                    .thenComparing(NEWEST_FIRST))
-            .limit(REPLACED_MAX);
-    return new FenceMemory(all.toList(), found, places, footing);
+    var all = merge(replaced, ended, own);
+    var left =
+        heirs.stream().filter(it -> all.stream().noneMatch(end -> end.tenure() == it.tenure()));
+    return new FenceMemory(all, left.toList(), found, places, footing);
+  }
+
+  /**
+   * @param own the tenure of this replica's folder, which is never forgotten
+   */
+  FenceMemory withHeirs(List<Sighting> more, long own) {
+    var added =
+        more.stream().filter(it -> !heirs.contains(it) && !isReplaced(it.tenure())).toList();
+    if (added.isEmpty()) return this;
+    return new FenceMemory(replaced, merge(heirs, added, own), found, places, footing);
+  }
+
+  private static List<Sighting> merge(List<Sighting> known, List<Sighting> told, long own) {
+    return Stream.concat(known.stream(), told.stream())
+        .collect(toMap(Sighting::tenure, it -> it, Sighting::mergedWith))
+        .values()
+        .stream()
+        .sorted(
+            Comparator.comparing((Sighting it) -> it.tenure() != own).thenComparing(NEWEST_FIRST))
+        .limit(TOLD_MAX)
+        .toList();
   }
 
   FenceMemory with(Footing next) {
-    return next.equals(footing) ? this : new FenceMemory(replaced, found, places, next);
+    return next.equals(footing) ? this : new FenceMemory(replaced, heirs, found, places, next);
   }
 
-  FenceMemory withNoEndButThatOf(long tenure) {
-    return new FenceMemory(endOf(tenure).stream().toList(), found, places, footing);
+  /** It then has nothing to tell other replicas, but about that tenure. */
+  FenceMemory tellingOnlyOf(long tenure) {
+    var own = heirs.stream().filter(it -> it.tenure() == tenure).toList();
+    return new FenceMemory(endOf(tenure).stream().toList(), own, found, places, footing);
   }
 }

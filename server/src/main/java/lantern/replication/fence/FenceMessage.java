@@ -17,6 +17,7 @@ import lantern.base.peer.WireWriter;
  *     receiver's home, or 0
  * @param inYourPlace the tenure that the sender had found in the receiver's place before it
  *     dialled. 0 if there was none, or if the receiver dialled.
+ * @param heirs see {@link FenceMemory#heirs}
  */
 record FenceMessage(
     Region home,
@@ -28,10 +29,16 @@ record FenceMessage(
     long yours,
     long successor,
     long inYourPlace,
-    List<Sighting> replaced) {
+    List<Sighting> replaced,
+    List<Sighting> heirs) {
 
   long tenure() {
     return holding.tenure().id();
+  }
+
+  /** Whether the sender would be taken back in a new home's place, alone or beside that home. */
+  boolean mayBeTakenBack() {
+    return isCopy || holding.isSuspect();
   }
 
   static FenceMessage decode(WireReader in) {
@@ -46,6 +53,7 @@ record FenceMessage(
         in.int64(),
         in.int64(),
         in.int64(),
+        in.list(() -> Sighting.read(in)),
         in.list(() -> Sighting.read(in)));
   }
 
@@ -54,6 +62,6 @@ record FenceMessage(
     holding.write(out);
     out.flag(isFenced).flag(isExempt).flag(standsAside).flag(isCopy);
     out.int64(yours).int64(successor).int64(inYourPlace);
-    return out.list(replaced, it -> it.write(out)).toBytes();
+    return out.list(replaced, it -> it.write(out)).list(heirs, it -> it.write(out)).toBytes();
   }
 }

@@ -45,6 +45,7 @@ final class Partners {
     /** Those that it had shown when it last said that its home commits. */
     List<Mandate> workingMandates = List.of();
 
+    long tenure;
     long inTouchAtNanos;
     long dialledAtNanos;
 
@@ -64,7 +65,7 @@ final class Partners {
   private final RandomGenerator random;
   private final Tunnels tunnels;
   private final List<Partner> partners = new ArrayList<>();
-  private final Map<Tunnel, List<Mandate>> shownOn = new HashMap<>();
+  private final Map<Tunnel, Credentials> shownOn = new HashMap<>();
   private Status told = Status.OUT_OF_TOUCH;
   private long tellAtNanos;
   private long beatAtNanos;
@@ -133,8 +134,18 @@ final class Partners {
       throw new WireReader.Malformed("the mandates do not fit the lanes");
     }
     for (var partner : partners) {
-      if (partner.tunnel != null && partner.tunnel.link.equals(link)) partner.mandates = shown;
+      if (partner.tunnel == null || !partner.tunnel.link.equals(link)) continue;
+      partner.mandates = shown;
+      partner.tenure = credentials.tenure();
+      closeIfShunned(partner);
     }
+  }
+
+  /** Links are judged too, but a tunnel may pass through a region that knows less. */
+  private void closeIfShunned(Partner partner) {
+    if (partner.tunnel == null || !mandates.shuns(partner.tunnel.peer(), partner.tenure)) return;
+    partner.status = Status.OUT_OF_TOUCH;
+    partner.tunnel.close();
   }
 
   private void learnFrom(Partner partner, ReplicaId peer) {
@@ -190,6 +201,7 @@ final class Partners {
     if (beats) beatAtNanos = nowNanos + BEAT_NANOS - TELL_NANOS / 10;
     boolean tells = nowNanos >= tellAtNanos;
     for (var partner : partners) {
+      closeIfShunned(partner);
       // Finding routes takes time, and an idle tunnel's can wait for the next news of them.
       boolean isIdle = partner.tunnel != null && !busy.test(partner.tunnel.link);
       if (beats || tells || !isIdle) tick(partner, beats, busy, nowNanos);
@@ -212,12 +224,12 @@ final class Partners {
   private void tell(Status status, boolean beats, long nowNanos) {
     if (!beats && status == told) return;
     told = status;
-    var own = IntStream.range(0, topology.laneCounts().of(region)).mapToObj(mandates::own).toList();
+    var lanes = IntStream.range(0, topology.laneCounts().of(region));
+    var own = new Credentials(lanes.mapToObj(mandates::own).toList(), mandates.ownTenure());
     shownOn.keySet().retainAll(tunnels.accepted());
     for (var tunnel : tunnels.accepted()) {
       if (!tunnel.link.isUp()) continue;
-      if (!own.equals(shownOn.put(tunnel, own)))
-        tunnel.link.send(new Credentials(own).encode(), nowNanos);
+      if (!own.equals(shownOn.put(tunnel, own))) tunnel.link.send(own.encode(), nowNanos);
       tunnel.link.send(status.encode(), nowNanos);
     }
   }
@@ -252,6 +264,7 @@ final class Partners {
     partner.status = Status.OUT_OF_TOUCH;
     partner.mandates = List.of();
     partner.workingMandates = List.of();
+    partner.tenure = 0;
     partner.dialledAtNanos = nowNanos;
     partner.inTouchAtNanos = nowNanos;
     paths.watch(peer, nowNanos);

@@ -78,7 +78,7 @@ public final class CarrierBench {
           long nowNanos = System.nanoTime();
           for (; sent[0] < (nowNanos - fromNanos) * perNano; sent[0]++) {
             var datagram = ByteBuffer.allocate(mbit == 0 ? 100 : DATAGRAM_BYTES);
-            carrier.network.send(peer, datagram.putLong(nowNanos).array());
+            carrier.network.datagrams().send(peer, datagram.putLong(nowNanos).array());
           }
           carrier.network.flush();
         };

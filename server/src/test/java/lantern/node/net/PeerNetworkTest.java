@@ -53,7 +53,7 @@ class PeerNetworkTest {
   private static void send(Loopback from, List<byte[]> datagrams) {
     from.loop.execute(
         () -> {
-          datagrams.forEach(datagram -> from.network.send(B, datagram));
+          datagrams.forEach(datagram -> from.network.datagrams().send(B, datagram));
           from.network.flush();
         });
   }
@@ -69,7 +69,7 @@ class PeerNetworkTest {
     try (var a = new Loopback(config, A, _ -> {});
         var _ = new Loopback(config, B, atB::add)) {
       do knockUntilHeard(a);
-      while (a.loop.submit(() -> a.network.maxBytes(B)).get() != 8400);
+      while (a.loop.submit(() -> a.network.datagrams().maxBytes(B)).get() != 8400);
       var random = new Random(1);
       var burst = new ArrayList<byte[]>();
       for (int i = 0; i < 80; i++) {

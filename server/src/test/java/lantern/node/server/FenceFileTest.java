@@ -23,9 +23,10 @@ class FenceFileTest {
   private static final FenceMemory MEMORY =
       new FenceMemory(
           List.of(new Sighting(new Region("lisbon"), Long.MIN_VALUE, new Epoch(-5), IDS, IDS)),
+          List.of(new Sighting(new Region("lisbon"), 8, new Epoch(7), IDS, List.of())),
           List.of(new Sighting(new Region("lisbon"), Long.MAX_VALUE, new Epoch(6), IDS, List.of())),
           List.of(new Place(Long.MAX_VALUE, IDS.getFirst(), "lisbon-1:7400")),
-          new Footing(-7, 8, true));
+          new Footing(-7, true));
 
   @TempDir Path folder;
 

@@ -19,8 +19,21 @@ class FenceMessageFuzzTest {
     var holding = new Holding(new Tenure(7, true, List.of(-3L)), new Epoch(5), voters, true, false);
     var ended = new Sighting(home, -3, new Epoch(4), voters, voters.subList(0, 1));
     return Stream.of(
-        new FenceMessage(home, holding, false, false, true, true, 9, 9, 9, List.of(ended)).encode(),
-        new FenceMessage(home, Holding.EMPTY, false, false, false, false, 0, 0, 0, List.of())
+        new FenceMessage(
+                home,
+                holding,
+                false,
+                false,
+                true,
+                true,
+                9,
+                9,
+                9,
+                List.of(ended),
+                List.of(holding.asSighting(home)))
+            .encode(),
+        new FenceMessage(
+                home, Holding.EMPTY, false, false, false, false, 0, 0, 0, List.of(), List.of())
             .encode());
   }
 

@@ -225,6 +225,16 @@ public final class Pair {
     }
 
     @Override
+    public long ownTenure() {
+      return 0;
+    }
+
+    @Override
+    public boolean shuns(ReplicaId speaker, long tenure) {
+      return false;
+    }
+
+    @Override
     public void hear(ReplicaId speaker, int lane, Mandate earlier, Mandate latest) {}
 
     @Override

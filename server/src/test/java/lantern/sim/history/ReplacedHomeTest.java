@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -542,6 +543,144 @@ class ReplacedHomeTest {
     assertUndisturbedFor(ofSeconds(5));
   }
 
+  /** Its session comes up, while the link that would have it stand aside is yet to be dialled. */
+  @Test
+  void anAbandonedReplacementIsPassedNoPublishAndResetsNoViewer() {
+    create(3, 1);
+    var abandoned = abandonOneAndLoseTheNext();
+    var viewer = world.view(List.of(topic), far);
+    world.runFor(ofSeconds(3));
+    abandoned.machines.forEach(it -> world.wires.path(it, far.getFirst()).hasStaleName = true);
+
+    abandoned.mend.run();
+
+    assertNothingIsStoredThrough(far.getFirst());
+    assertEquals(List.of(), viewer.resets);
+  }
+
+  /** The third region never found the right home, so it has nothing to tell the abandoned one. */
+  @Test
+  void norByARegionThatOnlyHeardOfTheRightOne() {
+    create(3, 1, 1);
+    var third = world.in(2);
+    third.forEach(Machine::kill);
+    var abandoned = abandonOneAndLoseTheNext();
+    third.forEach(Machine::start);
+    world.runFor(ofSeconds(5));
+    world.cut(abandoned.machines, far);
+
+    abandoned.mend.run();
+
+    assertNothingIsStoredThrough(third.getFirst());
+  }
+
+  /** Only datagrams pass between the other two regions, so the third is told nothing. */
+  @Test
+  void norThroughARegionThatKnowsOfNeither() {
+    create(3, 1, 1);
+    var third = world.in(2).getFirst().kill();
+    var abandoned = abandonOneAndLoseTheNext();
+    world.wires.path(third, far.getFirst()).hasStaleName = true;
+    world.wires.path(far.getFirst(), third).hasStaleName = true;
+    world.cut(abandoned.machines, far);
+
+    abandoned.mend.run();
+    store(third.start());
+
+    assertNothingIsStoredThrough(far.getFirst());
+  }
+
+  private record Abandoned(List<Machine> machines, Runnable mend) {}
+
+  /** The first replacement works out of reach. The second is found, and its machines then stop. */
+  private Abandoned abandonOneAndLoseTheNext() {
+    world.wires.answersCallers = true;
+    old.forEach(Machine::cutPower);
+    var unseen = new Replacement(world, home, true);
+    var mend = world.isolate(unseen.fresh);
+    unseen.carryOut();
+    replace(true).fresh.forEach(Machine::kill);
+    return new Abandoned(unseen.fresh, mend);
+  }
+
+  private void assertNothingIsStoredThrough(Machine via) {
+    var outcomes = new ArrayList<Outcome>();
+    for (int i = 0; i < 1000; i++) {
+      world.author.publish(via, List.of(world.author.draft(topic)), outcomes::addAll);
+      world.runFor(ofMillis(10));
+    }
+    world.runFor(PROMISED);
+
+    assertEquals(1000, outcomes.size());
+    assertEquals(0, outcomes.stream().filter(Outcome.Stored.class::isInstance).count());
+  }
+
+  @Test
+  void oneThatLooksRestoredStandsAsideForASilentSuccessorToo() {
+    create(3, 1);
+    var abandoned = abandonOneAndLoseTheNext();
+    abandoned.machines.forEach(it -> it.revert(it.snapshot()).start());
+    store(abandoned.machines.getFirst());
+    world.runFor(PROMISED);
+
+    abandoned.mend.run();
+
+    assertFencedInTime(abandoned.machines);
+  }
+
+  /** The third region missed the last order, and still lists the replacement before it. */
+  @Test
+  void aHomeThatWasFoundGoesOnWhileOnlyAStaleRegionIsInReach() {
+    create(3, 1, 1);
+    var stale = world.in(2);
+    var second = loseAndReplace(true).fresh;
+    world.isolate(second.stream().toList());
+    second.forEach(Machine::cutPower);
+    stale.forEach(Machine::kill);
+    far.getFirst().kill().wipe();
+    world.judge.excuseLoss(far.getFirst().region);
+    var third = new Replacement(world, home, true).form().fresh;
+    far.forEach(Machine::takeNewFile);
+    store(far.getFirst().start());
+    world.runFor(PROMISED);
+    far.forEach(Machine::kill);
+    third.forEach(it -> it.kill().start());
+
+    stale.forEach(Machine::start);
+    world.runFor(ofSeconds(30));
+
+    third.forEach(it -> assertFalse(isFenced(it)));
+    store(third.getFirst());
+  }
+
+  @Test
+  void aRegionThatCannotDialASecondReplacementTakesItUpToo() {
+    create(3, 1);
+    var second = loseAndReplace(true).fresh;
+    second.forEach(Machine::cutPower);
+    var third = new Replacement(world, home, true);
+    third.fresh.forEach(it -> world.wires.path(far.getFirst(), it).hasStaleName = true);
+    third.carryOut();
+    store(far.getFirst());
+    world.runFor(PROMISED);
+
+    second.forEach(Machine::start);
+
+    assertFencedForGood(second);
+  }
+
+  @Test
+  void aReplacementThatFormsAgainWithNoOrderIsTakenUpByARegionThatIsCutFromIt() {
+    create(3, 1, 1);
+    var fresh = loseAndReplace(true).fresh;
+    world.cut(fresh, far);
+
+    fresh.forEach(Machine::wipe);
+    fresh.forEach(Machine::start);
+
+    store(far.getFirst());
+  }
+
   /** The other region sees just what it sees above, but here its file is the one that is wrong. */
   @Test
   void aHomeThatStoodAsideForAStaleFileGoesOnOnceThatIsPutRight() {
@@ -582,7 +721,7 @@ class ReplacedHomeTest {
     var folder = machine.kill().snapshot();
     var ended = folder.fence().found().stream().filter(it -> it.home().equals(home)).toList();
     assertEquals(1, ended.size());
-    var drilled = new FenceMemory(ended, List.of(), List.of(), Footing.FIRM);
+    var drilled = new FenceMemory(ended, List.of(), List.of(), List.of(), Footing.FIRM);
 
     machine.restore(new Machine.Snapshot(folder.files(), folder.births(), 0, drilled));
 
@@ -683,7 +822,6 @@ class ReplacedHomeTest {
 
   /** As when the new home's names are pointed back at the old machines. */
   @Test
-  @KnownBug("old-folder-passes-for-a-backup")
   void soDoOldFoldersThatHaveBegunANewEpoch() {
     create(3, 1);
     var fresh = loseAndReplace(true).fresh;
@@ -699,6 +837,59 @@ class ReplacedHomeTest {
     assertFencedInTime(fresh);
     world.runFor(PROMISED);
     fresh.forEach(it -> assertTrue(isFenced(it)));
+  }
+
+  @Test
+  void andThoseThatAreStillSuspect() {
+    create(3, 1);
+    var images = old.stream().map(it -> it.kill().snapshot()).toList();
+    var fresh = loseAndReplace(true).fresh;
+
+    for (int i = 0; i < fresh.size(); i++) fresh.get(i).revert(images.get(i));
+    fresh.forEach(Machine::start);
+
+    assertFencedForGood(fresh);
+    assertFencedForGood(fresh);
+  }
+
+  @Test
+  void oneDiskOfTheNewHomeThatGoesBackToBeforeTheOrderJoinsAgain() {
+    create(3, 1);
+    var image = old.getFirst().kill().snapshot();
+    var fresh = loseAndReplace(true).fresh;
+    var before = store(far.getFirst());
+
+    fresh.getLast().cutPower().start();
+    fresh.getFirst().revert(image).start();
+
+    assertEquals(new Cursor(before.epoch(), before.seq() + 1), store(fresh.getFirst()));
+    world.settle();
+  }
+
+  /** Their history has the later term, so they do not give way to that one machine. */
+  @Test
+  void suspectOldFoldersThatAreLetInBesideANewMachineNeverLead() {
+    create(3, 1);
+    var fresh = loseAndReplace(true).fresh;
+    world.isolate(old);
+    old.forEach(it -> it.revert(it.snapshot()));
+    old.forEach(Machine::start);
+    store(old.getFirst());
+    var images = old.stream().map(it -> it.kill().snapshot()).toList();
+
+    fresh.forEach(Machine::kill);
+    var reverted = fresh.subList(0, 2);
+    for (int i = 0; i < reverted.size(); i++) reverted.get(i).revert(images.get(i));
+    fresh.forEach(Machine::start);
+
+    world.runFor(PROMISED);
+    reverted.forEach(it -> assertFalse(isFenced(it)));
+
+    fresh.getLast().wipe().start();
+
+    assertNothingIsStoredThrough(reverted.getFirst());
+    for (var machine : reverted)
+      assertTrue(String.valueOf(machine.process.report().notReady()).contains("mark it"));
   }
 
   @Test
