@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import lantern.base.cluster.ReplicaId;
-import lantern.base.peer.Datagrams;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.Pipe;
@@ -40,9 +39,6 @@ public final class Wires {
 
     /** What the sender's search has found of that. */
     int foundBytes = carriedBytes;
-
-    /** The most that the sender has been told. Parity may be as large, just after a fall. */
-    int largestAllowedBytes = Datagrams.MIN_BYTES;
 
     /** Datagrams go over TCP, which holds them up until the time given. */
     public boolean isTcpOnly;

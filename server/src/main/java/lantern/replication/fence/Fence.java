@@ -52,12 +52,6 @@ public final class Fence implements Endpoint {
   /** Counted in ticks, so that a pause of this process is not taken for another's silence. */
   private static final long SILENT_TICKS = SECONDS.toNanos(10) / TICK_NANOS;
 
-  /**
-   * Time for another region to dial a home that has just formed or been restored, if it lists that
-   * one.
-   */
-  private static final long NEW_TICKS = SECONDS.toNanos(5) / TICK_NANOS;
-
   /** What this replica's lanes say. */
   public interface Logs {
     Holding own(long nowNanos);
@@ -80,8 +74,8 @@ public final class Fence implements Endpoint {
   /** For each other home, the ordered tenure that works at its listed addresses just now. */
   private final Map<Region, Long> successors = new HashMap<>();
 
-  /** Until then it does not stand aside, since another region has taken it for the home. */
-  private long listedUntilTick;
+  /** Until then it does not stand aside, since another region lists it, or may yet dial it. */
+  private long listedUntilTick = PATIENCE_TICKS;
 
   private long takenBackTenure;
   private long tickAtNanos;
@@ -123,7 +117,6 @@ public final class Fence implements Endpoint {
   public void recall(FenceMemory stored, boolean isCopy, long nowNanos) {
     own = logs.own(nowNanos);
     kept = stored;
-    if (isCopy || own.isSuspect()) listedUntilTick = NEW_TICKS;
     memory = own.isSuspect() ? stored.tellingOnlyOf(own.tenure().id()) : stored;
     if (isCopy) memory = memory.with(new Footing(stored.footing().asideTenure(), true));
     judgeOwn(nowNanos);
@@ -272,10 +265,7 @@ public final class Fence implements Endpoint {
   private void tick(long nowNanos) {
     tickAtNanos = nowNanos + TICK_NANOS;
     hasNews = true;
-    long before = own.tenure().id();
     own = logs.own(nowNanos);
-    // What the other regions say of a home that has just formed may be about the one before it.
-    if (own.tenure().id() != before) listedUntilTick = Math.max(listedUntilTick, ticks + NEW_TICKS);
     if (own.works() && !isReplaced(own.tenure().id()))
       memory = memory.finding(own.asSighting(home), links.addressesIn(home));
     var answering = links.answering(nowNanos);
@@ -423,7 +413,10 @@ public final class Fence implements Endpoint {
         || abroad.stream().anyMatch(call -> call.dialled == null)) {
       listedUntilTick = ticks + SILENT_TICKS;
       memory = memory.with(new Footing(0, memory.footing().isCopy() && !(isTaken && own.works())));
-    } else if (ticks >= listedUntilTick && heard.stream().anyMatch(this::namesASuccessor)) {
+    } else if (heard.stream().noneMatch(this::namesASuccessor)) {
+      // A region that names one also dials this replica back, and may find it listed after all.
+      listedUntilTick = Math.max(listedUntilTick, ticks + PATIENCE_TICKS);
+    } else if (ticks >= listedUntilTick) {
       memory = memory.with(new Footing(tenure, memory.footing().isCopy()));
     }
   }
@@ -441,6 +434,7 @@ public final class Fence implements Endpoint {
     long tenure = own.tenure().id();
     boolean isReplaced = isReplaced(tenure);
     if (!isReplaced && tenure != 0) reviewFooting(tenure, nowNanos);
+    else listedUntilTick = ticks + PATIENCE_TICKS;
     if (isReplaced && mayBeTakenBack(nowNanos) && standsInAnothersPlace(nowNanos))
       takenBackTenure = tenure;
     boolean wasFenced = isFenced;

@@ -653,6 +653,27 @@ class ReplacedHomeTest {
     store(third.getFirst());
   }
 
+  /** Its call is answered with the silent home's name, before that region's own dial arrives. */
+  @Test
+  void aListedHomeDoesNotStandAsideBeforeItIsDialledBack() {
+    create(3, 1);
+    var second = loseAndReplace(true).fresh;
+    var mend = world.cut(second, far);
+    second.forEach(Machine::wipe);
+    world.orders.keepGiving();
+    second.forEach(Machine::start);
+    store(second.getFirst());
+    world.runFor(ofSeconds(15));
+    var dials = second.stream().map(it -> world.wires.path(far.getFirst(), it)).toList();
+    dials.forEach(it -> it.hasStaleName = true);
+
+    mend.run();
+    world.runFor(ofMillis(1500));
+    dials.forEach(it -> it.hasStaleName = false);
+
+    assertUndisturbedFor(PROMISED);
+  }
+
   @Test
   void aRegionThatCannotDialASecondReplacementTakesItUpToo() {
     create(3, 1);
