@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -26,6 +25,11 @@ final class Lobby<T> {
   /** The longest that a client waits before it dials again. */
   private static final long REDIAL_NANOS = MILLISECONDS.toNanos(500);
 
+  /**
+   * Paces vary, and the others' figures are a little old. So a wait may pass theirs by this part.
+   */
+  private static final int SLACK_PART = 4;
+
   /** Nobody is sent away to save a shorter wait, nor before the others can have told of theirs. */
   private static final long BRIEF_NANOS = SECONDS.toNanos(1);
 
@@ -42,22 +46,28 @@ final class Lobby<T> {
 
   private final ArrayDeque<T> viewers = new ArrayDeque<>();
   private final ArrayDeque<T> others = new ArrayDeque<>();
+
+  /** Viewers that could not be sent away. They start before the rest. */
+  private final ArrayDeque<T> spared = new ArrayDeque<>();
+
   private final int startsAtATime;
   private final Predicate<T> tryStart;
-  private final Consumer<T> sendAway;
+  private final Predicate<T> trySendAway;
   private OptionalLong elsewhereNanos = OptionalLong.empty();
   private long startedNanos;
   private long paceSinceNanos;
   private long started;
+  private long sentAway;
   private boolean isNewestsTurn;
 
   /**
    * @param tryStart false if it closed the socket instead, which takes no turn
+   * @param trySendAway false if that client would not dial again
    */
-  Lobby(int startsAtATime, Predicate<T> tryStart, Consumer<T> sendAway, long nowNanos) {
+  Lobby(int startsAtATime, Predicate<T> tryStart, Predicate<T> trySendAway, long nowNanos) {
     this.startsAtATime = startsAtATime;
     this.tryStart = tryStart;
-    this.sendAway = sendAway;
+    this.trySendAway = trySendAway;
     this.startedNanos = nowNanos;
   }
 
@@ -65,12 +75,13 @@ final class Lobby<T> {
     if (isEmpty()) {
       paceSinceNanos = nowNanos;
       started = 0;
+      sentAway = 0;
     }
     (isViewer ? viewers : others).addLast(socket);
   }
 
   boolean isEmpty() {
-    return viewers.isEmpty() && others.isEmpty();
+    return viewers.isEmpty() && others.isEmpty() && spared.isEmpty();
   }
 
   /** Takes the {@link #waitNanos} that most other replicas can offer, if they have said. */
@@ -78,9 +89,12 @@ final class Lobby<T> {
     this.elsewhereNanos = elsewhereNanos;
   }
 
-  /** How long it will take to start all who wait, at the pace of the last second or two. */
+  /**
+   * How long it would take to start all who wait, at the pace of the last second or two. Those sent
+   * away in that time count too, or full replicas would each take the other for one with room.
+   */
   long waitNanos(long nowNanos) {
-    int count = viewers.size() + others.size();
+    long count = viewers.size() + others.size() + spared.size() + sentAway;
     if (count <= FEW || nowNanos - paceSinceNanos < PACE_KNOWN_NANOS) return 0;
     return nanosToStart(count, nowNanos);
   }
@@ -92,8 +106,9 @@ final class Lobby<T> {
     if (isBehind && nowNanos - startedNanos < LONGEST_GAP_NANOS) return;
     startedNanos = nowNanos;
     for (int turn = 0; turn < startsAtATime && !isEmpty(); ) {
-      boolean isViewersTurn = others.isEmpty() || (turn % 2 == 1 && !viewers.isEmpty());
-      if (!tryStart.test(isViewersTurn ? viewers.removeFirst() : takeOther())) continue;
+      var line = spared.isEmpty() ? viewers : spared;
+      boolean isViewersTurn = others.isEmpty() || (turn % 2 == 1 && !line.isEmpty());
+      if (!tryStart.test(isViewersTurn ? line.removeFirst() : takeOther())) continue;
       turn++;
       started++;
     }
@@ -102,6 +117,7 @@ final class Lobby<T> {
     if (nowNanos - paceSinceNanos < PACE_OVER_NANOS) return;
     paceSinceNanos += (nowNanos - paceSinceNanos) / 2;
     started /= 2;
+    sentAway /= 2;
   }
 
   private T takeOther() {
@@ -116,7 +132,8 @@ final class Lobby<T> {
       shorten(viewers, others, VIEWERS_BLIND_NANOS, nowNanos);
       return;
     }
-    long longestNanos = Math.max(BRIEF_NANOS, elsewhereNanos.getAsLong() + REDIAL_NANOS);
+    long usualNanos = elsewhereNanos.getAsLong();
+    long longestNanos = Math.max(BRIEF_NANOS, usualNanos + usualNanos / SLACK_PART + REDIAL_NANOS);
     shorten(viewers, others, longestNanos, nowNanos);
     shorten(others, viewers, longestNanos, nowNanos);
   }
@@ -125,11 +142,13 @@ final class Lobby<T> {
   private void shorten(ArrayDeque<T> line, ArrayDeque<T> beside, long toNanos, long nowNanos) {
     while (line.size() > FEW
         && nanosToStart(line.size() + Math.min(line.size(), beside.size()), nowNanos) > toNanos) {
-      sendAway.accept(line.removeLast());
+      T socket = line.removeLast();
+      if (trySendAway.test(socket)) sentAway++;
+      else spared.addLast(socket);
     }
   }
 
-  private long nanosToStart(int count, long nowNanos) {
+  private long nanosToStart(long count, long nowNanos) {
     return count * (nowNanos - paceSinceNanos) / Math.max(1, started);
   }
 }

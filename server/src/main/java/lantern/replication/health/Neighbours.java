@@ -126,8 +126,8 @@ final class Neighbours {
   }
 
   /**
-   * At least half of the neighbours that take clients start a new socket within this time. Empty if
-   * there is none, or most have not said.
+   * Most neighbours that take clients start a new socket within this time. Empty if there is none,
+   * or half have not said.
    */
   OptionalLong lobbyNanos() {
     long[] sorted =
@@ -136,7 +136,7 @@ final class Neighbours {
             .mapToLong(HealthBeat::lobbyNanos)
             .sorted()
             .toArray();
-    long median = sorted.length == 0 ? Waits.UNKNOWN : sorted[(sorted.length - 1) / 2];
+    long median = sorted.length == 0 ? Waits.UNKNOWN : sorted[sorted.length / 2];
     return median == Waits.UNKNOWN ? OptionalLong.empty() : OptionalLong.of(median);
   }
 

@@ -76,8 +76,8 @@ class LobbyTest {
     arrive("viewer", 14_000);
     lobby.compareWith(OptionalLong.of(MILLISECONDS.toNanos(2000)));
     work(1000, false);
-    assertEquals(MILLISECONDS.toNanos(2500), lobby.waitNanos(nowNanos));
-    assertEquals(14_000 - 2000 - 5000, sentAway.size());
+    assertEquals(14_000 - 2000 - 6000, sentAway.size());
+    assertEquals(MILLISECONDS.toNanos(6000), lobby.waitNanos(nowNanos), "it still says it is full");
   }
 
   @Test
@@ -117,6 +117,15 @@ class LobbyTest {
     picky.add("here", true, 0);
     picky.work(false, 1);
     assertEquals(List.of("here"), started);
+  }
+
+  @Test
+  void aViewerThatWouldNotDialAgainStartsNextInstead() {
+    var sparing = new Lobby<String>(1, started::add, it -> !it.equals("firefox"), 0);
+    for (int i = 0; i < 1000; i++) sparing.add(i == 500 ? "firefox" : "viewer", true, 0);
+    sparing.work(false, MILLISECONDS.toNanos(1000));
+    sparing.work(false, MILLISECONDS.toNanos(1001));
+    assertEquals(List.of("viewer", "firefox"), started);
   }
 
   private void arrive(String kind, int count) {

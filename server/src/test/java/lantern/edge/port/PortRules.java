@@ -14,7 +14,12 @@ public final class PortRules {
     private final Lobby<T> lobby;
 
     public Entrance(int startsAtATime, Predicate<T> tryStart, Consumer<T> sendAway, long nowNanos) {
-      lobby = new Lobby<>(startsAtATime, tryStart, sendAway, nowNanos);
+      Predicate<T> alwaysGoes =
+          socket -> {
+            sendAway.accept(socket);
+            return true;
+          };
+      lobby = new Lobby<>(startsAtATime, tryStart, alwaysGoes, nowNanos);
     }
 
     /** Its first bytes show it to be a browser's. */

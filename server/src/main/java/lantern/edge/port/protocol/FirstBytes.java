@@ -23,16 +23,25 @@ public final class FirstBytes {
    */
   public static boolean areOfAViewer(String start) {
     if (start.startsWith(WEB_SOCKET) || start.startsWith(EVENT_STREAM)) return true;
-    if (start.isEmpty() || start.charAt(0) != HANDSHAKE_RECORD) return false;
-    int ciphersAt = SESSION_ID_AT + 1 + byteAt(start, SESSION_ID_AT);
-    int firstCipher = pairAt(start, ciphersAt + 2);
-    if ((firstCipher & 0xf) == 0xa && firstCipher >> 8 == (firstCipher & 0xff)) return true;
+    if (byteAt(start, 0) != HANDSHAKE_RECORD) return false;
+    int firstCipher = pairAt(start, ciphersAt(start) + 2);
+    boolean isMadeUp = (firstCipher & 0xf) == 0xa && firstCipher >> 8 == (firstCipher & 0xff);
+    return isMadeUp || areOfFirefox(start);
+  }
+
+  public static boolean areOfFirefox(String start) {
+    if (byteAt(start, 0) != HANDSHAKE_RECORD) return false;
+    int ciphersAt = ciphersAt(start);
     int compressionsAt = ciphersAt + 2 + pairAt(start, ciphersAt);
     int extensionsAt = compressionsAt + 1 + byteAt(start, compressionsAt) + 2;
     for (int at = extensionsAt; at < start.length(); at += 4 + pairAt(start, at + 2)) {
       if (pairAt(start, at) == DELEGATED_CREDENTIALS) return true;
     }
     return false;
+  }
+
+  private static int ciphersAt(String hello) {
+    return SESSION_ID_AT + 1 + byteAt(hello, SESSION_ID_AT);
   }
 
   private static int pairAt(String bytes, int at) {

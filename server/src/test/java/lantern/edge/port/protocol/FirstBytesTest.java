@@ -29,6 +29,13 @@ class FirstBytesTest {
   }
 
   @Test
+  void firefoxIsToldFromOtherBrowsers() {
+    assertTrue(FirstBytes.areOfFirefox(hello("1301", HTTP_2_OR_1 + DELEGATED)));
+    assertFalse(FirstBytes.areOfFirefox(hello("8a8a", HTTP_2_OR_1)));
+    assertFalse(FirstBytes.areOfFirefox("GET /v1/events?topic=lisbon/a HTTP/1.1"));
+  }
+
+  @Test
   void aHelloThatIsCutShortMayBeAPublishers() {
     String whole = hello("1301", HTTP_1 + "0022");
     for (int length = 0; length < whole.length(); length++)
