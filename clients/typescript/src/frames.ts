@@ -1,5 +1,4 @@
 import type { Details } from './error.ts';
-import type { Roster } from './presence.ts';
 
 /** What a client may send. */
 export type Request =
@@ -38,6 +37,20 @@ export type WatchFrame = { topic: string; epoch: string } & (
   | { type: 'value'; seq: number; base: number; delta: string }
   | { type: 'no_value'; seq: number; reason: NoValueReason }
 );
+
+/** One tab in a room. Its token vouches for `user` and `info`, and the tab chooses the rest. */
+export interface Member<State = unknown, Info = unknown> {
+  readonly user: string;
+  readonly id: string;
+  readonly info: Info | null;
+  readonly state: State | null;
+}
+
+export interface Roster<State = unknown, Info = unknown> {
+  readonly count: number;
+  /** Absent if there are over 50. */
+  readonly members?: readonly Member<State, Info>[];
+}
 
 /** What a replica may send. Later versions may add types and fields, which are ignored. */
 export type Frame =

@@ -2,22 +2,8 @@ import { reconnectMs } from './backoff.ts';
 import { ageMs, type Moment, now } from './clock.ts';
 import type { Connection } from './connection.ts';
 import { LanternError, notify } from './error.ts';
-import type { HomeState } from './frames.ts';
+import type { HomeState, Roster } from './frames.ts';
 import type { TopicState } from './subscription.ts';
-
-/** One tab in a room. Its token vouches for `user` and `info`, and the tab chooses the rest. */
-export interface Member<State = unknown, Info = unknown> {
-  readonly user: string;
-  readonly id: string;
-  readonly info: Info | null;
-  readonly state: State | null;
-}
-
-export interface Roster<State = unknown, Info = unknown> {
-  readonly count: number;
-  /** Absent if there are over 50. */
-  readonly members?: readonly Member<State, Info>[];
-}
 
 export interface JoinOptions<State = unknown, Info = unknown> {
   /** What the others are shown of this tab: JSON of up to 256 bytes. */
