@@ -102,7 +102,7 @@ Latency after a link fault is as in 0.4.0, and a busy cluster uses about 6% more
 - A gateway could serve events from before a requested reset, under a `head` that included it. So could a replica, from memory.
 - A gateway, or a replica whose port was flooded, reset young cursors as expired. A gateway could also stay in a dead epoch while ready.
 - Events could expire early, when the voters of one lane or the one disk of a small region ran short for a moment.
-- Pages stayed `live` and wrong under row-level security, after a failover that left the old primary running, and when a board changed with no outbox row. Each heartbeat now proves the tables, and [the manual](../docs/outbox.md#what-it-cannot-see) lists what it cannot see.
+- Pages stayed `live` and wrong under row-level security, after a failover that left the old primary running, and when a board changed with no outbox row. Each heartbeat now proves the tables, and [the manual](../docs/left-to-you.md#condition-5-true-events-and-current-snapshots) lists what it cannot see.
 - A slow, clogged or suspended page said `live`. That now runs out unless a round trip renews it.
 - Any publish token could break a board for good, with a reset to the highest number.
 - The outbox did not verify PostgreSQL's certificate.
