@@ -4,7 +4,7 @@ A model read the sources of 0.7.0's dependencies, and listed nine places where t
 
 | | The mismatch | Outcome |
 |---|---|---|
-| 1 | The pacing of large events reads one socket's TCP state, which shows a full network only under BBR with no proxy | Open. It needs another design, with the other rules on overload |
+| 1 | The pacing of large events reads one socket's TCP state, which shows a full network only under BBR with no proxy | It now [reads the whole host's counts](room-for-peers.md) |
 | 2 | No TCP link sets its send buffer, so `net.core.wmem_max` does nothing for it, and a long link stops at 70 Mbit/s | Open, for the same work |
 | 3 | Netty 4.2.21 can let a growing buffer overwrite live ones, if the heap is 512 MiB or less | Took 4.2.22. The race was never seen here |
 | 4 | With one processor or under 2 GiB, the JVM picks its serial collector | The launcher names G1 |

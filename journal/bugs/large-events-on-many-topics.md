@@ -1,9 +1,9 @@
-# Large events on many topics fill a replica's network (open)
+# Large events on many topics filled a replica's network
 
 **Found by** a model. Its test was marked in cf5984ec.
 
-**How it shows.** A replica paces each topic's large events, but not many topics together. They can fill its network, so that pages hear nothing and reconnect. No event is lost.
+**How it showed.** A replica paced each topic's large events, but not many topics together. They could fill its network, so that pages heard nothing and reconnected. No event was lost.
 
-**Why it is open.** No fix has been tried.
+**Fix.** All topics and threads share [one window](../room-for-peers.md).
 
-**Test.** Marked, in `ManyBroadcastsTest`.
+**Test.** `ManyBroadcastsTest`.

@@ -65,6 +65,11 @@ public final class FairQueue<P, T> {
   }
 
   /** Call it only while the queue is not empty. */
+  public T peek() {
+    return places.element().item;
+  }
+
+  /** Call it only while the queue is not empty. */
   public Place<P, T> takeNext() {
     var next = places.remove();
     served = Math.max(served, next.start);

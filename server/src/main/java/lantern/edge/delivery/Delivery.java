@@ -41,7 +41,7 @@ public final class Delivery {
 
   final TopicFeeds feeds;
   final LatestValues values;
-  final Broadcasts broadcasts = new Broadcasts();
+  Pacer pacer;
 
   /** For each session, its subscriptions that have something to send. */
   final LinkedQueues<Subscription> due = new LinkedQueues<>();
@@ -91,10 +91,11 @@ public final class Delivery {
     this.lines = new Lines(counts, wake);
     this.inbox = new Inbox(wake);
     this.tails = new Tails(tailsBytes * 7 / 8);
-    this.values = new LatestValues(tailsBytes / 8);
+    this.values = new LatestValues(tailsBytes / 8, nowNanos);
     this.feeds = new TopicFeeds(topics, freshness, inbox, tails, values);
     this.narrowReplays = new Replays(topics, inbox, replayBytes * 3 / 4);
     this.broadReplays = new Replays(topics, inbox, replayBytes / 4);
+    this.pacer = new Pacer(new Uplink(() -> SentTraffic.UNKNOWN, nowNanos), nowNanos);
     this.nowNanos = nowNanos;
     this.nextTickNanos = nowNanos;
   }
@@ -108,6 +109,11 @@ public final class Delivery {
   /** Gives it room for the values that deltas start from. With none, every value is sent whole. */
   public void keepDeltaBases(long maxBytes) {
     values.bases.setMaxBytes(maxBytes);
+  }
+
+  /** Has it hold events back while the network is full. Call it before any session opens. */
+  public void share(Uplink uplink) {
+    pacer = new Pacer(uplink, nowNanos);
   }
 
   public Session open(Outlet outlet, long nowNanos) {
@@ -126,7 +132,7 @@ public final class Delivery {
     if (nowNanos - nextTickNanos >= 0) tick();
     else takeNews();
     int others = lines.giveTurns(nowNanos);
-    broadcasts.work(false, nowNanos);
+    pacer.work(nowNanos);
     feeds.setBusy(lines.hasLive() && tails.isStrained());
     tails.fitBudget();
     narrowReplays.start(others);
@@ -149,7 +155,7 @@ public final class Delivery {
 
   /** If so, the owner must call {@link #work} again within milliseconds. */
   public boolean isLingering() {
-    return !lines.linger.isEmpty();
+    return !lines.linger.isEmpty() || !pacer.isIdle();
   }
 
   /** Whether turns come so late that those who stayed may soon give up their connections. */
@@ -223,13 +229,13 @@ public final class Delivery {
     // none.
     long passed = (nowNanos - nextTickNanos) / TICK.toNanos() + 1;
     nextTickNanos += passed * TICK.toNanos();
-    boolean idle = lines.areEmpty() && !isLingering() && roundsOwed == 0 && broadcasts.isIdle();
+    boolean idle = lines.areEmpty() && !isLingering() && roundsOwed == 0;
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
     if (idle || ticks + passed >= TICKS_PER_REVIEW || tails.isStrained())
       tails.age(idle, lines.liveWaitNanos(), nowNanos);
     values.tick(nowNanos);
     usage.settle();
-    broadcasts.work(true, nowNanos);
+    pacer.tick(counts.deliveredBytes(), nowNanos);
     postponed.forEach(Subscription::retry);
     postponed.clear();
     judgeThoseAhead();

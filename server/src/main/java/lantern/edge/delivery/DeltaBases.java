@@ -1,10 +1,12 @@
 package lantern.edge.delivery;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import lantern.base.fairness.Ration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ final class DeltaBases {
   /** Deltas take time by their own size, so this keeps them to about a tenth of the thread. */
   static final int WORK_BYTES_A_TICK = 200_000;
 
-  /** A delta for this many watchers repays the work, whatever has been done in this tick. */
+  /** A delta for this many watchers repays the work, whatever is left of the ration. */
   static final int CROWD = 32;
 
   private static final int OVERHEAD_BYTES = 640;
@@ -46,14 +48,16 @@ final class DeltaBases {
     }
 
     /** Null if the whole value should be sent. Past half its size, deflating it gains as much. */
-    Frame.@Nullable Delta deltaTo(Frame.Value next) {
+    Frame.@Nullable Delta deltaTo(Frame.Value next, long nowNanos) {
       if (value == null || !value.at().epoch().equals(next.at().epoch())) return null;
       if (triedSeq == next.at().seq()) return delta;
-      if (workBytes >= WORK_BYTES_A_TICK && holders < CROWD) return null;
+      String project = feed.topic.project();
+      if (holders < CROWD && !work.allows(project, nowNanos)) return null;
       triedSeq = next.at().seq();
       int maxBytes = Math.min(value.data().length, next.data().length) / 2;
       byte[] text = FossilDelta.between(value.data(), next.data(), maxBytes);
-      workBytes += (text == null ? maxBytes : text.length) + next.data().length / 64;
+      int workBytes = (text == null ? maxBytes : text.length) + next.data().length / 64;
+      if (holders < CROWD) work.take(project, workBytes, nowNanos);
       delta = text == null ? null : new Frame.Delta(feed.topic, next.at(), value.at().seq(), text);
       return delta;
     }
@@ -76,12 +80,13 @@ final class DeltaBases {
   private final SequencedSet<Base> all = new LinkedHashSet<>();
   private final Map<TopicFeed, ArrayDeque<Base>> byFeed = new HashMap<>();
 
+  private final Ration<String> work;
   private long maxBytes;
   private long bytes;
-  private long workBytes;
 
-  void tick() {
-    workBytes = 0;
+  DeltaBases(long nowNanos) {
+    long ticksASecond = Duration.ofSeconds(1).dividedBy(Delivery.TICK);
+    this.work = new Ration<>(ticksASecond * WORK_BYTES_A_TICK, WORK_BYTES_A_TICK, nowNanos);
   }
 
   void setMaxBytes(long most) {

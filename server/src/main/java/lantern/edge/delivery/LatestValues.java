@@ -28,7 +28,7 @@ public final class LatestValues {
     }
   }
 
-  final DeltaBases bases = new DeltaBases();
+  final DeltaBases bases;
 
   /** Oldest first. */
   private final SequencedMap<TopicFeed, Recent> recent = new LinkedHashMap<>();
@@ -40,7 +40,8 @@ public final class LatestValues {
   private final long maxBytes;
   private long bytes;
 
-  LatestValues(long maxBytes) {
+  LatestValues(long maxBytes, long nowNanos) {
+    this.bases = new DeltaBases(nowNanos);
     this.maxBytes = maxBytes;
   }
 
@@ -98,7 +99,6 @@ public final class LatestValues {
   }
 
   void tick(long nowNanos) {
-    bases.tick();
     while (!recent.isEmpty() && nowNanos - recent.firstEntry().getValue().atNanos > AGE_NANOS) {
       forget(recent.firstEntry().getKey());
     }

@@ -57,11 +57,6 @@ public interface Outlet {
     return false;
   }
 
-  /** Whether its connection is recovering from lost packets, where the system tells. */
-  default boolean isLosingPackets() {
-    return false;
-  }
-
   /** False if there is no room for this client to have another subscription. */
   default boolean tryTakeSubscription(Topic topic) {
     return true;

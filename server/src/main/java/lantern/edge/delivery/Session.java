@@ -368,8 +368,8 @@ public final class Session extends Bag.Member {
     return user instanceof String name ? name : null;
   }
 
-  Broadcasts broadcasts() {
-    return delivery.broadcasts;
+  Pacer pacer() {
+    return delivery.pacer;
   }
 
   Topics topics() {

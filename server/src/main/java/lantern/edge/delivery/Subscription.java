@@ -46,6 +46,9 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   /** Its cursor when it was answered, or last reset. */
   long fromSeq;
 
+  /** For the {@link Pacer} alone: what it may still send without waiting again. */
+  int grantedBytes;
+
   private byte state = IDLE;
   private boolean answered;
 
@@ -131,11 +134,11 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
     if (isCaughtUp() && page == null) {
       state = IDLE;
       noteCaughtUp();
-      session.broadcasts().passTurnOn(this);
+      session.pacer().giveBackGrant(this, nowNanos);
       return;
     }
     passMilestone();
-    if (session.broadcasts().holdsBack(this)) {
+    if (session.pacer().holdsBack(this)) {
       releasePage();
       state = READING;
     } else if (page != null || hasNextInMemory()) {
@@ -225,7 +228,7 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   void end() {
     if (state != IDLE) noteCaughtUp();
     state = ENDED;
-    session.broadcasts().forget(this);
+    session.pacer().forget(this, session.nowNanos());
     dropPage();
   }
 
@@ -261,7 +264,7 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   /** If so, the caller must send it. */
   final boolean maySend(byte[] data) {
     return session.hasRoomFor(data)
-        && session.broadcasts().tryStart(this, data.length, session.nowNanos());
+        && session.pacer().tryStart(this, data.length, session.nowNanos());
   }
 
   final void releasePage() {

@@ -149,7 +149,10 @@ final class ValueWatch extends Subscription {
     Cursor at = latest.at();
     if (isResting || !at.epoch().equals(feed.epoch()) || !lacks(at.seq())) return true;
     byte[] data = latest instanceof Frame.Value value ? value.data() : NO_DATA;
-    var delta = base != null && latest instanceof Frame.Value value ? base.deltaTo(value) : null;
+    var delta =
+        base != null && latest instanceof Frame.Value value
+            ? base.deltaTo(value, session.nowNanos())
+            : null;
     if (delta != null) data = delta.text();
     if (!maySend(data)) return false;
     epoch = feed.epoch();

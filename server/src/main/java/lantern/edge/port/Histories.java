@@ -107,6 +107,7 @@ record Histories(
       throw Refusal.badRequest("this reads one topic, or one part of a feed, at a time");
     Topic topic = named.getFirst();
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
+    exchange.project = topic.project();
     if (isValue && topic.isPart()) throw new Refusal(ErrorCode.BAD_TOPIC, Feed.NO_WATCH);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);

@@ -231,11 +231,6 @@ abstract class Subscriber extends Client implements Outlet {
   }
 
   @Override
-  public boolean isLosingPackets() {
-    return Transport.isLosingPackets(wire.channel());
-  }
-
-  @Override
   public boolean flush() {
     return wire.flushSoon();
   }

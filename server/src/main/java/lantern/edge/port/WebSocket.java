@@ -212,9 +212,19 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     if (pings != null && pings.replaces(frame)) return;
     var json = jsonOf(frame);
     announceIfLarge(json);
-    byte[] deflated = takesDeflate ? shard.compressor.endOfFrame(json.data()) : null;
+    byte[] deflated =
+        takesDeflate ? shard.compressor.endOfFrame(json.data(), projectOf(frame)) : null;
     if (deflated == null) put(json);
     else putDeflated(json, deflated);
+  }
+
+  private static String projectOf(Frame frame) {
+    return switch (frame) {
+      case Frame.Published event -> event.topic().project();
+      case Frame.Latest value -> value.topic().project();
+      case Frame.Delta delta -> delta.topic().project();
+      default -> "";
+    };
   }
 
   /** The opening goes in a stored block, so that an event and a value can share the same end. */

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class BroadcastsTest {
   private static final int BYTES = 256 << 10;
-  private static final int AT_ONCE = Broadcasts.HARMLESS_BYTES / BYTES;
+  private static final int AT_ONCE = Uplink.HARMLESS_BYTES / BYTES;
   private static final Topic BIG = Scene.topic("big/board");
   private static final Topic OTHER = Scene.topic("quiet/board");
 
@@ -41,7 +41,8 @@ class BroadcastsTest {
     started().stream().skip(1).forEach(Scene.Reader::resume);
     started().getFirst().session.close();
     scene.pass(100);
-    assertEquals(AT_ONCE + Broadcasts.ALWAYS_ALLOWED_BYTES / BYTES, started().size());
+    int more = started().size() - AT_ONCE;
+    assertTrue(more > 0 && more <= Uplink.ALWAYS_ALLOWED_BYTES / BYTES, more + " more began");
   }
 
   @Test

@@ -126,6 +126,20 @@ final class DeltaWatchTest {
     assertEquals(List.of("delta", "delta"), kindsOfTwoChanges(watchers.getFirst()));
   }
 
+  @Test
+  void aProjectThatUsesUpTheWorkCostsAQuietOneNoDelta() {
+    var quiet = watch();
+    var busy = Scene.topic("busy/chart");
+    scene.reader().session.subscribe(busy, deltasFrom(new Start.Latest()));
+    for (int tick = 0; tick < 30; tick++, scene.pass(100)) {
+      for (int i = 0; i < 50; i++) {
+        scene.topics.publish(busy, String.valueOf(i % 10).repeat(19_000).getBytes(UTF_8));
+        scene.settle();
+      }
+      assertEquals(List.of("delta", "delta"), kindsOfTwoChanges(quiet));
+    }
+  }
+
   private List<String> kindsOfTwoChanges(Scene.Reader watcher) {
     watcher.take();
     change();

@@ -3,7 +3,6 @@ package lantern.edge.delivery;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.stream.IntStream;
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class ManyBroadcastsTest {
@@ -12,7 +11,6 @@ class ManyBroadcastsTest {
   private final Scene scene = new Scene(8 << 20);
 
   @Test
-  @KnownBug("large-events-on-many-topics")
   void aFullNetworkIsGivenNoMoreOfTenTopicsThanOfOne() {
     var topics = IntStream.range(0, 10).mapToObj(i -> Scene.topic("big/" + i)).toList();
     var crowd =
@@ -31,6 +29,6 @@ class ManyBroadcastsTest {
             .flatMap(it -> it.frames.stream())
             .filter(Frame.Published.class::isInstance)
             .count();
-    assertTrue(copies > 0 && copies * BYTES <= Broadcasts.HARMLESS_BYTES, copies + " copies began");
+    assertTrue(copies > 0 && copies * BYTES <= Uplink.HARMLESS_BYTES, copies + " copies began");
   }
 }

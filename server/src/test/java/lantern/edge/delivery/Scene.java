@@ -3,8 +3,12 @@ package lantern.edge.delivery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Freshness.Standing;
@@ -27,6 +31,12 @@ final class Scene {
 
   private boolean woken;
 
+  /** Bytes of events that all readers have been sent, and that sockets with room have taken. */
+  long sentBytes;
+
+  private long takenBytes;
+  private final Set<Reader> readers = Collections.newSetFromMap(new WeakHashMap<>());
+
   Scene() {
     this(1 << 20);
   }
@@ -35,6 +45,26 @@ final class Scene {
     delivery =
         new Delivery(
             topics, _ -> standing(), tailsBytes, 7 * tailsBytes, () -> woken = true, nowNanos);
+    useNetwork(this::traffic);
+  }
+
+  long nowNanos() {
+    return nowNanos;
+  }
+
+  /** Call it before any reader opens. */
+  void useNetwork(Supplier<SentTraffic> network) {
+    delivery.share(new Uplink(network, nowNanos));
+  }
+
+  /** An endless network, or a very thin one while some reader is losing packets. */
+  private SentTraffic traffic() {
+    long bytes = takenBytes;
+    takenBytes = 0;
+    boolean isFull = readers.stream().anyMatch(it -> it.isLosingPackets);
+    return isFull
+        ? new SentTraffic(50_000 + bytes, 100, 20)
+        : new SentTraffic(bytes, bytes / 1000, 0);
   }
 
   static Topic topic(String name) {
@@ -50,12 +80,14 @@ final class Scene {
   }
 
   Reader reader() {
-    return new Reader();
+    var reader = new Reader();
+    readers.add(reader);
+    return reader;
   }
 
   /** A reader from the latest event on, whose opening frames have been taken. */
   Reader following(Topic topic) {
-    var reader = new Reader();
+    var reader = reader();
     reader.session.subscribe(topic, new Start.Latest());
     reader.take();
     return reader;
@@ -86,6 +118,15 @@ final class Scene {
     settle();
   }
 
+  /** As a thread does that naps for 2 ms at a time. */
+  void passInNaps(long millis) {
+    for (long passed = 0; passed < millis; passed += 2) {
+      leap(2);
+      woken = true;
+    }
+    settle();
+  }
+
   void leap(long millis) {
     settle();
     nowNanos += MILLISECONDS.toNanos(millis);
@@ -103,6 +144,7 @@ final class Scene {
     boolean isLosingPackets;
     boolean stallsOnEvents;
     boolean stallsOnValues;
+    private long unreadBytes;
     private int unflushed;
     private boolean stalled;
 
@@ -113,6 +155,8 @@ final class Scene {
 
     void resume() {
       stalled = false;
+      takenBytes += unreadBytes;
+      unreadBytes = 0;
       session.resume();
     }
 
@@ -130,15 +174,14 @@ final class Scene {
     }
 
     @Override
-    public boolean isLosingPackets() {
-      return isLosingPackets;
-    }
-
-    @Override
     public void send(Frame frame) {
       frames.add(frame);
       stalled |= stallsOnEvents && frame instanceof Frame.Published;
       stalled |= stallsOnValues && frame instanceof Frame.Value;
+      int bytes = frame instanceof Frame.Published event ? event.data().length : 0;
+      sentBytes += bytes;
+      if (stalled) unreadBytes += bytes;
+      else takenBytes += bytes;
       unflushed++;
     }
 

@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import lantern.base.config.HeapPlan;
+import lantern.edge.delivery.SentTraffic;
+import lantern.edge.delivery.Uplink;
 import lantern.edge.port.compression.RecentEvents;
 import lantern.edge.port.limits.Counters;
 import lantern.edge.port.limits.PortLimits;
@@ -68,7 +70,8 @@ class ShardTest {
               results,
               spill,
               new RecentEvents(0),
-              pressure);
+              pressure,
+              new Uplink(() -> SentTraffic.UNKNOWN, System.nanoTime()));
       assertInstanceOf(NoSuchElementException.class, fault.get(20, SECONDS));
     } finally {
       loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();

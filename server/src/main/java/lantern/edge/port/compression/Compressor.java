@@ -1,7 +1,5 @@
 package lantern.edge.port.compression;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,12 +7,13 @@ import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import lantern.base.fairness.Ration;
 import lantern.edge.port.protocol.HttpReply;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses what one thread sends. Deflating a byte costs about thirty times as much as sending
- * it, so the thread has an allowance, and past that it sends plain text. See
+ * it, so the thread has an allowance, and past that it sends its busiest projects plain text. See
  * journal/compression.md.
  */
 public final class Compressor {
@@ -30,40 +29,23 @@ public final class Compressor {
   /** RFC 7692, section 7.2.1: a flush ends with these many bytes, which are not sent. */
   private static final int FLUSH_MARK_BYTES = 4;
 
-  /** 2 MB a second, of which half may be spent at once. */
-  private static final class Ration {
-    private static final long NANOS_A_BYTE = 500;
-    private static final long AHEAD_MAX_NANOS = MILLISECONDS.toNanos(500);
-
-    private final LongSupplier clock;
-    private long spentUntilNanos;
-
-    Ration(LongSupplier clock) {
-      this.clock = clock;
-      this.spentUntilNanos = clock.getAsLong();
-    }
-
-    boolean tryTake(int bytes) {
-      long nowNanos = clock.getAsLong();
-      long aheadNanos = Math.max(0, spentUntilNanos - nowNanos);
-      if (aheadNanos >= AHEAD_MAX_NANOS) return false;
-      spentUntilNanos = nowNanos + aheadNanos + bytes * NANOS_A_BYTE;
-      return true;
-    }
-  }
+  private static final int BYTES_A_SECOND = 2_000_000;
+  private static final int BYTES_AT_ONCE = 1_000_000;
 
   private final Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
   private final RecentEvents recent;
-  private final Ration forEvents;
-  private final Ration forReplies;
+  private final LongSupplier nanoClock;
+  private final Ration<String> forEvents;
+  private final Ration<String> forReplies;
 
   /** A crowd is sent the same array, which spares each viewer the search. */
   private RecentEvents.@Nullable Event last;
 
   public Compressor(RecentEvents recent, LongSupplier nanoClock) {
     this.recent = recent;
-    this.forEvents = new Ration(nanoClock);
-    this.forReplies = new Ration(nanoClock);
+    this.nanoClock = nanoClock;
+    this.forEvents = new Ration<>(BYTES_A_SECOND, BYTES_AT_ONCE, nanoClock.getAsLong());
+    this.forReplies = new Ration<>(BYTES_A_SECOND, BYTES_AT_ONCE, nanoClock.getAsLong());
   }
 
   /**
@@ -71,21 +53,22 @@ public final class Compressor {
    * to go plain.
    */
   @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
-  public byte @Nullable [] endOfFrame(byte[] data) {
+  public byte @Nullable [] endOfFrame(byte[] data, String project) {
     if (data.length < MIN_BYTES) return null;
     if (last == null || last.data != data) last = recent.of(data);
     byte[] deflated = last.deflated();
     if (deflated == null) {
-      if (!forEvents.tryTake(data.length) && last.plainSends.incrementAndGet() < CROWD) return null;
+      if (!tryTake(forEvents, project, data) && last.plainSends.incrementAndGet() < CROWD)
+        return null;
       deflated = last.deflateOnce(this::deflate);
     }
     return deflated.length == 0 ? null : deflated;
   }
 
   /** For a client that takes gzip. The reply may stay as it is. */
-  public HttpReply gzip(HttpReply reply) {
+  public HttpReply gzip(HttpReply reply, String project) {
     byte[] body = reply.body();
-    if (body.length < MIN_BYTES || !forReplies.tryTake(body.length)) return reply;
+    if (body.length < MIN_BYTES || !tryTake(forReplies, project, body)) return reply;
     var zipped = new ByteArrayOutputStream(body.length / 3);
     try (var out = new QuickGzip(zipped)) {
       out.write(body);
@@ -94,6 +77,13 @@ public final class Compressor {
     }
     return new HttpReply(reply.status(), reply.headers(), zipped.toByteArray())
         .with("content-encoding: gzip\r\nvary: accept-encoding\r\n");
+  }
+
+  private boolean tryTake(Ration<String> ration, String project, byte[] bytes) {
+    long nowNanos = nanoClock.getAsLong();
+    if (!ration.allows(project, nowNanos)) return false;
+    ration.take(project, bytes.length, nowNanos);
+    return true;
   }
 
   private byte[] deflate(byte[] data) {

@@ -1,7 +1,7 @@
 package lantern.edge.port.protocol;
 
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 import lantern.base.seal.Seal;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +19,11 @@ public final class Exchange {
   /** They replace those that the request showed, whatever its reply is. */
   public List<Seal> seals = List.of();
 
-  /** Applied to its reply. */
-  public UnaryOperator<HttpReply> encoding = UnaryOperator.identity();
+  /** Applied to its reply, at the cost of its {@link #project}. */
+  public BiFunction<HttpReply, String, HttpReply> encoding = (plain, _) -> plain;
+
+  /** Whose topic it reads. */
+  public String project = "";
 
   private final Runnable onAnswer;
   private @Nullable HttpReply reply;
@@ -34,7 +37,7 @@ public final class Exchange {
   /** Only the first answer counts. */
   public void answer(HttpReply answer) {
     if (reply != null) return;
-    reply = encoding.apply(answer);
+    reply = encoding.apply(answer, project);
     onAnswer.run();
   }
 

@@ -1,0 +1,54 @@
+# Room for peers on a full network
+
+## The problem
+
+One topic of 1 KB events, whose viewers wanted 1.5 times a replica's 20 Mbit/s, caused 67 elections in a minute. It failed 173 of a quiet project's 534 publishes. Nothing held small events back, so viewers' sockets filled the queue that consensus shares.
+
+Large events were paced for each topic and thread, by each socket's TCP state. Under CUBIC that sign was too rare. Behind a proxy the socket is on loopback, and never shows it. One event of 250 KB to 1,100 viewers through 100 Mbit/s made 300 to 648 of them reconnect.
+
+## What tells that the network is full
+
+| Sign | Verdict |
+|---|---|
+| A socket's TCP state, or its round trip | Blind behind a proxy. Delayed acknowledgements add 40 ms or more |
+| A WebSocket's ping and pong | It passes any proxy, but event streams have none. It adds packets, and takes a busy page or load generator for a full network |
+| Peers' round trips | A lone replica and a gateway's proxy have no useful peer. A starved neighbour looks the same |
+| Marking peers' packets | A cloud's cap is one queue outside the host, and ignores marks |
+| A setting for the network's speed | It would be wrong by default |
+| **The kernel's counts for the whole host** | Chosen. They take in the peers' links and a proxy on the host, and cost nothing for each write |
+
+Only the last was built. The counts are the bytes that left by the busiest device, TCP's resends less those that proved needless, and the bytes that IP offered and no device sent. TCP does not count that last kind as resent.
+
+## The steps
+
+Each row is one run in network namespaces, on three busy cores. The hot topic's figures are the quiet project's.
+
+| Build | Hot topic: failed; elections; p99 | Packets dropped | Large event, CUBIC: seconds; reconnected | Behind nginx |
+|---|---|---|---|---|
+| 0.7.0, from the bug's report | 173; 67; a median of 1.5 s | 20% | 24; 398 to 814 | |
+| A limit that falls by 15% every 600 ms of loss | 0; 3; 314 ms | 4.8% | 96; 0 | 19; 112 |
+| Half the limit while losses last; the host's queue is not loss | 0; 0; 196 ms | 1.0% | 25; 349 | 20; 304 |
+| The window grows only while the host sends more | As above | | 19; 0 | 19; 0 |
+
+- **A small cut does not end the losses.** TCP's backlog kept the link full for 2 s after it, at 20 to 30% loss. The limit meanwhile fell too far, or was given up as useless.
+- **A queue that grows was counted as loss.** Every burst then cut the limit, and the large event took 96 s with no packet dropped.
+- **Wrong guess: loss shows that too many transfers are under way.** With the queue in the host, the kernel keeps few packets of each socket there, so nothing was lost until about 500 transfers shared it. By then the window had let all 1,100 begin.
+
+## Not mistaking other losses
+
+A wrong limit would delay every viewer, so four rules guard against one. `FullNetworkTest` has the first two.
+
+1. Losses at a rate that was lately safe must last 1 s. A host or a path that stalls for a moment causes many resends.
+2. If holding back does not stop the losses, the limit ends, and that share is ignored for a while. The onset of 5% stray loss cost viewers under a second, once.
+3. A first limit rises by 15% every 200 ms.
+4. A host whose traffic is nearly all loopback is never limited.
+
+## What it does not cover
+
+- A full link beyond a proxy on another host, or in another network namespace. Peers are safe then, unless they share that link, but a crowd may reconnect.
+- A queue of seconds that drops nothing. Small events fill it before any limit begins.
+- While a network stays full, the limit passes it every few seconds, and about a tenth of packets are lost for 400 ms.
+
+## The allowance for compression
+
+Deflating, gzip and deltas each had a thread's allowance, which went to whoever asked first. They now share one `Ration`. When it has run out, only the projects that lately had most are refused. The others draw on what is to come, so the total rate is as before.

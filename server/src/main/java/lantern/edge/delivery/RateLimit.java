@@ -1,0 +1,139 @@
+package lantern.edge.delivery;
+
+/**
+ * How fast a host's viewers may be sent events. There is no limit until the host loses packets. The
+ * limit then starts a little under what the network carried, falls with each spell of losses, and
+ * rises between them. If holding back does not stop the losses, they are not the host's, and the
+ * limit ends. See journal/room-for-peers.md.
+ */
+final class RateLimit {
+  static final double NONE = Double.POSITIVE_INFINITY;
+
+  /** Bytes a second. A host that sends less is not taken to be full. */
+  private static final double LEAST = 125_000;
+
+  // A round is lossy past these. The second share applies while viewers wait for the limit.
+  private static final int FEW_PACKETS = 8;
+  private static final double LOST_SHARE = 0.03;
+  private static final double LOST_SHARE_AT_THE_LIMIT = 0.015;
+
+  private static final double BACKGROUND_LOST_SHARE_MAX = 0.1;
+
+  /** What was learnt of the network is half forgotten in about a minute. */
+  private static final double KEPT_EACH_ROUND = 0.998;
+
+  /** Losses at a rate that was lately safe may be a hiccup, unless they last so many rounds. */
+  private static final int HICCUP_ROUNDS = 5;
+
+  /** A rate counts as safe up to this many times the highest that lost nothing. */
+  private static final double SAFE_MARGIN = 1.2;
+
+  private static final double CUT = 0.85;
+
+  /** While losses last, viewers get this share of the limit, so that TCP's backlog can leave. */
+  private static final double WHILE_LOSING = 0.5;
+
+  /** Lost packets are still being sent again for so many rounds. */
+  private static final int ROUNDS_TO_SETTLE = 3;
+
+  private static final double CUT_AGAIN = 0.7;
+
+  // Holding back is in vain if the network carries this share of what it did, or viewers have this.
+  private static final double CARRIED_IN_VAIN = 0.7;
+  private static final double LIMIT_IN_VAIN = 0.25;
+
+  /** Compression cannot explain a limit that is this many times what the network carries. */
+  private static final double FAR_TOO_HIGH = 4;
+
+  // A limit that may be a mistake rises fast. One that further losses confirm rises slowly.
+  private static final double RISE_MAX = 0.15;
+  private static final double RISE_MIN = 0.003;
+  private static final double RISE_GROWTH = 1.05;
+  private static final double RISE_KEPT_AT_A_CUT = 0.1;
+
+  private static final int ROUNDS_UNNEEDED = 25;
+
+  private double limit = NONE;
+  private double rise;
+  private double safeRate;
+  private double backgroundLostShare;
+  private int roundsUnneeded;
+
+  // Of the present spell of losses.
+  private int lossyRounds;
+  private double mostCarried;
+  private boolean hasCut;
+  private int roundsSinceCut;
+  private int roundsInVain;
+
+  double bytesPerSecond() {
+    return hasCut ? WHILE_LOSING * limit : limit;
+  }
+
+  boolean isLosing() {
+    return lossyRounds > 0;
+  }
+
+  /**
+   * @param hasHeldBack some viewer waited for the limit in this round
+   * @param isDraining large events that began earlier explain any losses, whatever the limit is
+   */
+  void endRound(SentTraffic round, double seconds, boolean hasHeldBack, boolean isDraining) {
+    double carried = round.bytes() * (1 - round.lostShare()) / seconds;
+    backgroundLostShare *= KEPT_EACH_ROUND;
+    safeRate *= KEPT_EACH_ROUND;
+    if (carried < LEAST || !isLossy(round, hasHeldBack)) {
+      endCleanRound(carried, hasHeldBack);
+      return;
+    }
+    lossyRounds++;
+    roundsUnneeded = 0;
+    mostCarried = Math.max(mostCarried, carried);
+    if (!hasCut) {
+      boolean isPastSafe = round.bytes() / seconds > SAFE_MARGIN * safeRate;
+      if (hasHeldBack || isPastSafe || lossyRounds >= HICCUP_ROUNDS) cut();
+    } else if (!isDraining) {
+      goOnCutting(carried, round.lostShare());
+    }
+  }
+
+  private boolean isLossy(SentTraffic round, boolean hasHeldBack) {
+    double share = hasHeldBack ? LOST_SHARE_AT_THE_LIMIT : LOST_SHARE;
+    return round.lostPackets() >= FEW_PACKETS
+        && round.lostShare() > share + 2 * backgroundLostShare;
+  }
+
+  private void endCleanRound(double carried, boolean hasHeldBack) {
+    safeRate = Math.max(safeRate, carried);
+    if (hasHeldBack && !hasCut) limit *= 1 + rise;
+    rise = Math.min(RISE_MAX, rise * RISE_GROWTH);
+    roundsUnneeded = hasHeldBack ? 0 : roundsUnneeded + 1;
+    if (roundsUnneeded >= ROUNDS_UNNEEDED) limit = NONE;
+    endSpell();
+  }
+
+  private void cut() {
+    boolean isFirst = limit > FAR_TOO_HIGH * mostCarried;
+    limit = Math.max(LEAST, CUT * (isFirst ? mostCarried : limit));
+    rise = isFirst ? RISE_MAX : Math.max(RISE_MIN, rise * RISE_KEPT_AT_A_CUT);
+    hasCut = true;
+  }
+
+  private void goOnCutting(double carried, double lostShare) {
+    roundsInVain = carried < CARRIED_IN_VAIN * mostCarried ? roundsInVain + 1 : 0;
+    if (roundsInVain >= ROUNDS_TO_SETTLE || limit < LIMIT_IN_VAIN * mostCarried) {
+      backgroundLostShare = Math.min(BACKGROUND_LOST_SHARE_MAX, lostShare);
+      limit = NONE;
+      endSpell();
+    } else if (++roundsSinceCut > ROUNDS_TO_SETTLE) {
+      limit = Math.max(LEAST, CUT_AGAIN * limit);
+      roundsSinceCut = 1;
+    }
+  }
+
+  private void endSpell() {
+    lossyRounds = roundsSinceCut = roundsInVain = 0;
+    mostCarried = 0;
+    hasCut = false;
+  }
+}

@@ -1,0 +1,196 @@
+package lantern.edge.delivery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lantern.base.topic.Topic;
+import org.junit.jupiter.api.Test;
+
+/** A host's network as a fluid: it queues for 50 ms, and drops the rest, which is sent again. */
+class FullNetworkTest {
+  private static final int CAPACITY = 2_500_000;
+  private static final int PACKET_BYTES = 1000;
+  private static final int EVENTS_A_SECOND = 25;
+  private static final Topic HOT = Scene.topic("stadium/score");
+  private static final Topic QUIET = Scene.topic("acme/board");
+
+  private final Scene scene = new Scene(32 << 20);
+  private double capacity = CAPACITY;
+  private double peersBytesASecond = 100_000;
+  private double queueSeconds = 0.05;
+  private double compression = 1;
+  private double strayLostShare;
+  private double backlogBytes;
+  private long seenBytes;
+  private long lookedNanos = scene.nowNanos();
+  private long packets;
+  private long lostPackets;
+
+  FullNetworkTest() {
+    scene.useNetwork(this::look);
+  }
+
+  @Test
+  void aHotTopicGetsMostOfTheNetworkAndCostsPeersFewPackets() {
+    crowd(HOT, 150);
+    play(10, HOT);
+    packets = lostPackets = 0;
+    long before = scene.sentBytes;
+    play(40, HOT);
+    assertTrue(lostPackets < packets / 100, lostPackets + " of " + packets);
+    assertTrue(scene.sentBytes - before > 40 * 0.75 * CAPACITY, scene.sentBytes - before + " B");
+  }
+
+  @Test
+  void peersThatNeedMostOfTheNetworkGetIt() {
+    crowd(HOT, 150);
+    play(10, HOT);
+    peersBytesASecond = 0.6 * CAPACITY;
+    play(5, HOT);
+    packets = lostPackets = 0;
+    play(30, HOT);
+    assertTrue(lostPackets < packets / 100, lostPackets + " of " + packets);
+  }
+
+  @Test
+  void aQuietProjectDoesNotWaitBehindIt() {
+    crowd(HOT, 150);
+    var quiet = crowd(QUIET, 10);
+    for (int second = 1; second <= 30; second++) {
+      play(1, HOT);
+      scene.topics.publish(QUIET, new byte[PACKET_BYTES]);
+      scene.passInNaps(50);
+      for (var reader : quiet) assertEquals(second, events(reader));
+    }
+  }
+
+  @Test
+  void busyProjectsGetEqualBytesWhateverTheirCrowdsAndEventSizes() {
+    var large = Scene.topic("maps/tiles");
+    var many = crowd(HOT, 300);
+    var few = crowd(large, 20);
+    for (int second = 0; second < 60; second++) {
+      scene.topics.publish(large, new byte[200 * PACKET_BYTES]);
+      play(1, HOT);
+    }
+    long ofSmall = many.stream().mapToLong(FullNetworkTest::events).sum();
+    long ofLarge = 200 * few.stream().mapToLong(FullNetworkTest::events).sum();
+    assertEquals(1, (double) ofSmall / ofLarge, 0.25);
+  }
+
+  @Test
+  void aLargeEventFillsANetworkThatLosesNothingAndDoesNotPileUp() {
+    capacity = 5 * CAPACITY;
+    queueSeconds = 60;
+    var crowd = crowd(HOT, 1000);
+    scene.topics.publish(HOT, new byte[250_000]);
+    for (int second = 0; second < 21; second++) {
+      scene.passInNaps(1000);
+      assertTrue(backlogBytes < 2 * Uplink.HARMLESS_BYTES, backlogBytes + " B at " + second + " s");
+    }
+    assertEquals(0, mostLacking(crowd));
+  }
+
+  @Test
+  void soDoesOneThatIsCompressed() {
+    capacity = 5 * CAPACITY;
+    queueSeconds = 60;
+    compression = 3;
+    var crowd = crowd(HOT, 1000);
+    scene.topics.publish(HOT, new byte[250_000]);
+    scene.passInNaps(15_000);
+    assertEquals(0, mostLacking(crowd));
+  }
+
+  @Test
+  void onceThereIsRoomAllCatchUpInOrder() {
+    var crowd = crowd(HOT, 150);
+    play(20, HOT);
+    capacity = 100 * CAPACITY;
+    play(25, HOT);
+    for (var reader : crowd) {
+      var seqs = reader.take().stream().filter(it -> Character.isDigit(it.charAt(0))).toList();
+      assertEquals(Scene.numbers(1, 45 * EVENTS_A_SECOND), seqs);
+    }
+  }
+
+  @Test
+  void aHiccupAtTheUsualLoadHoldsNobodyBack() {
+    var crowd = crowd(HOT, 50);
+    play(5, HOT);
+    for (int i = 0; i < 10; i++) {
+      strayLostShare = 0.4;
+      playEvents(EVENTS_A_SECOND / 2, HOT);
+      assertEquals(0, mostLacking(crowd));
+      strayLostShare = 0;
+      play(1, HOT);
+    }
+  }
+
+  @Test
+  void lossesOnTheClientsOwnLinksCostThemUnderASecondOnce() {
+    capacity = 100 * CAPACITY;
+    var crowd = crowd(HOT, 150);
+    play(5, HOT);
+    strayLostShare = 0.05;
+    for (int second = 0; second < 60; second++) {
+      play(1, HOT);
+      assertTrue(mostLacking(crowd) <= (second < 3 ? EVENTS_A_SECOND : 0), "at " + second + " s");
+    }
+  }
+
+  @Test
+  void thoseWhoLeaveWhileTheyWaitHoldNobodyUp() {
+    var stayer = crowd(HOT, 1);
+    var leavers = crowd(HOT, 3000);
+    play(3, HOT);
+    leavers.forEach(it -> it.session.close());
+    backlogBytes = 0;
+    play(2, HOT);
+    assertEquals(0, mostLacking(stayer));
+  }
+
+  private List<Scene.Reader> crowd(Topic topic, int viewers) {
+    return Stream.generate(() -> scene.following(topic)).limit(viewers).toList();
+  }
+
+  private void play(int seconds, Topic topic) {
+    playEvents(seconds * EVENTS_A_SECOND, topic);
+  }
+
+  private void playEvents(int events, Topic topic) {
+    IntStream.range(0, events)
+        .forEach(
+            _ -> {
+              scene.topics.publish(topic, new byte[PACKET_BYTES]);
+              scene.passInNaps(1000 / EVENTS_A_SECOND);
+            });
+  }
+
+  private long mostLacking(List<Scene.Reader> readers) {
+    long head = scene.topics.headOf(HOT).seq();
+    return readers.stream().mapToLong(it -> head - events(it)).max().orElseThrow();
+  }
+
+  private static long events(Scene.Reader reader) {
+    return reader.frames.stream().filter(Frame.Published.class::isInstance).count();
+  }
+
+  private SentTraffic look() {
+    double seconds = (scene.nowNanos() - lookedNanos) / 1e9;
+    lookedNanos = scene.nowNanos();
+    backlogBytes += (scene.sentBytes - seenBytes) / compression + peersBytesASecond * seconds;
+    seenBytes = scene.sentBytes;
+    double carried = Math.min(backlogBytes, capacity * seconds);
+    backlogBytes -= carried;
+    double dropped = Math.clamp(backlogBytes - capacity * queueSeconds, 0, carried / 3);
+    long offered = (long) ((carried + dropped) / PACKET_BYTES);
+    long lost = (long) (dropped / PACKET_BYTES + strayLostShare * offered);
+    packets += offered;
+    lostPackets += lost;
+    return new SentTraffic((long) (carried + dropped), offered, lost);
+  }
+}
