@@ -164,31 +164,34 @@ public final class AdmissionController {
       refuseForMemory(new Parsed(drafts, caller::answer), line, nowNanos);
       return;
     }
-    var entry = line.window.noteIn(bytes, nowNanos);
+    var entry = line.window.noteIn(bytes, waiter.askedAtNanos(), nowNanos);
     boolean isLight = line.noteIn(waiter, bytes);
     inside.publish(
         drafts,
         waiter.askedAtNanos(),
         outcomes -> {
           memory.giveBack(party, bytes);
-          line.window.noteOut(bytes, entry);
+          line.window.noteOut(bytes);
           line.noteOut(waiter, bytes, isLight);
-          measure(line, drafts, outcomes, entry, isLight);
+          measure(line, drafts, outcomes, entry);
           caller.answer(outcomes);
         });
   }
 
-  private void measure(
-      Line line, List<Draft> drafts, List<Outcome> outcomes, Entry entry, boolean isLight) {
+  private void measure(Line line, List<Draft> drafts, List<Outcome> outcomes, Entry entry) {
     long stored = 0;
     long refused = 0;
+    int queuedMillis = Outcome.Stored.UNTOLD;
     for (int i = 0; i < outcomes.size(); i++) {
-      if (outcomes.get(i) instanceof Outcome.Stored) stored += drafts.get(i).sizeBytes();
-      else if (outcomes.get(i) == Outcome.Refused.OVERLOADED) refused += drafts.get(i).sizeBytes();
+      if (outcomes.get(i) instanceof Outcome.Stored done) {
+        stored += drafts.get(i).sizeBytes();
+        queuedMillis = Math.max(queuedMillis, done.queuedMillis());
+      } else if (outcomes.get(i) == Outcome.Refused.OVERLOADED) {
+        refused += drafts.get(i).sizeBytes();
+      }
     }
     long nowNanos = clock.getAsLong();
-    if (stored > 0) line.window.noteStored(stored, entry, nowNanos);
-    if (stored > 0 && !isLight) line.window.noteOvertaking(entry);
+    if (stored > 0) line.window.noteStored(stored, entry, queuedMillis, nowNanos);
     if (refused > 0) line.window.noteRefusedInside(refused, entry, nowNanos);
   }
 

@@ -2,22 +2,15 @@ package lantern.base.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import lantern.base.admission.Rounds.Round;
-import lantern.base.meter.Streak;
-import org.jspecify.annotations.Nullable;
-
 /**
  * How many bytes one door may have on their way to one home.
  *
  * <p>The window is {@code floor + rate × (base + slack)}. The rate is what the home stores for this
- * door, and the base is how long an answer takes with no queue. By Little's law the window grows
- * until the queues behind the door hold the slack, and no further. The base is measured and has no
- * upper limit, so that holds however long a commit takes.
+ * door. The base is how long an answer takes, less the time that its leader says it queued. By
+ * Little's law the window grows until the queues behind the door hold the slack, and no further.
  *
- * <p>A door is in one of three states. <b>Calm</b>, it has more slack, and allows for a {@link
- * Shortfall}, so a burst or an election only delays publishes. <b>Overloaded</b>, it is refusing,
- * and has the plain window. <b>Probing</b>, it is overloaded and holds the window down for a {@link
- * BaseProbe}. See design/overload.md.
+ * <p>A <b>calm</b> door has more slack, so a burst only delays publishes. An <b>overloaded</b> one
+ * is refusing. Both allow for a {@link Shortfall}. See design/overload.md.
  */
 final class AdmissionWindow {
   /** No publish waits at a door for longer, so that its refusal comes within a second. */
@@ -26,119 +19,99 @@ final class AdmissionWindow {
   /** The least slack. A slower home's is a part of its base, so that its window grows as fast. */
   static final long SLACK_NANOS = MILLISECONDS.toNanos(40);
 
-  private static final double SLACK_PART = 0.6;
-
-  /** With less, one busy leader would hold the whole window, and the others would idle. */
-  private static final long FLOOR_BYTES = 256 << 10;
-
-  /** Before the first answer there is no rate to go by, so a burst of this much passes whole. */
-  private static final long UNMEASURED_BYTES = 2560 << 10;
-
-  /** Slow first answers may be a cold home's. Then that lasts until so much has gone in. */
-  private static final long FIRST_BYTES = 1 << 20;
-
-  /** With less than this inside, a door makes no queue worth the name. */
-  private static final long NO_QUEUE_BYTES = 32 << 10;
-
+  private static final long SLACK_BESIDE_THE_LIGHT_NANOS = MILLISECONDS.toNanos(10);
   private static final long CALM_SLACK_NANOS = MILLISECONDS.toNanos(120);
+
+  /** Every door's floor stands in the home's queue. It evens out the doors' shares. */
+  private static final long FLOOR_BYTES = 32 << 10;
+
+  private static final long CALM_FLOOR_BYTES = 256 << 10;
 
   /** Another region has doors of its own, and a long way to fill. */
   private static final long CALM_FLOOR_ABROAD_BYTES = 2 << 20;
 
+  /** The window while no queue is reported: before any answer, and with leaders of 0.7.0. */
+  private static final long FIXED_BYTES = 2560 << 10;
+
+  /** An overloaded door lets in no more than the home should write well before its deadline. */
+  private static final long IN_TIME_NANOS = MILLISECONDS.toNanos(2000);
+
   /** An overload outlasts its last refusals by as long as clients are told to wait. */
   private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(1000);
 
-  /** Of the rate. If any refusal kept an overload going, its short line would cause the next. */
-  private static final double FEW_REFUSALS = 0.125;
+  /** So many bytes stored make up for one refused. Else an overload's short line would renew it. */
+  private static final int STORED_PER_REFUSED = 8;
 
-  /** Of the best rate. With less on offer, an overload is over at once. */
-  private static final double FALLEN_LOAD = 0.25;
-
-  /** What is left of the best rate after a round. */
-  private static final double BEST_RATE_FADE = 0.97;
+  /** Averages span what is inside, or what is stored in this time if that is more. */
+  private static final long AVERAGED_NANOS = MILLISECONDS.toNanos(50);
 
   /**
    * How a request went in.
    *
-   * @param aheadBytes what was inside by then
+   * @param storedBytes what the door had seen stored by then
    */
-  record Entry(long atNanos, long aheadBytes, boolean wasCalm, Stragglers.Ticket ticket) {}
+  record Entry(long askedAtNanos, long atNanos, long storedBytes) {}
 
   private final boolean isAbroad;
-  private final Rounds rounds;
   private final Shortfall shortfall;
-  private final Stragglers stragglers = new Stragglers();
 
-  // In bytes stored a nanosecond.
+  /** In bytes stored a nanosecond. */
   private double rate;
-  private double bestRate;
-
-  private boolean hasBeenAnswered;
-
-  /** If not, the overload began before any answer, and its first probe must find the rate too. */
-  private boolean hadRate;
-
-  /** What this overload was offered before the present probe. */
-  private double offeredRate;
-
-  private final Streak fallen = new Streak();
-
-  /** The last round of an overload was offered over twice the best rate. */
-  private boolean isFlood;
 
   private long baseNanos;
+  private long answerNanos;
+  private long requestBytes;
   private long insideBytes;
-  private long admittedBytes;
+  private long storedBytes;
+
+  /** What may be refused before that is a sign of an overload. */
+  private long allowedRefusedBytes;
+
   private long overloadedUntilNanos;
 
-  /** When answers last took about the base. */
-  private long confirmedAtNanos;
+  /** Until this much has been stored, the window is the fixed one. */
+  private long fixedThroughBytes;
 
-  /** How often probes have raised the base in this overload. */
-  private int raises;
-
-  private @Nullable BaseProbe probe;
+  private long reportedAtBytes;
 
   AdmissionWindow(boolean isAbroad, long nowNanos) {
     this.isAbroad = isAbroad;
-    this.rounds = new Rounds(nowNanos);
     this.shortfall = new Shortfall(nowNanos);
-    this.overloadedUntilNanos = this.confirmedAtNanos = nowNanos;
-  }
-
-  /** Whether answers that take this long have met little or no queue. */
-  static boolean isNear(long answerNanos, long baseNanos) {
-    return answerNanos < baseNanos + slackNanos(baseNanos) / 3;
+    this.overloadedUntilNanos = nowNanos;
   }
 
   boolean hasRoom(long nowNanos) {
     long stuckBytes =
-        shortfall.stuckBytes(insideBytes, Math.max(PATIENCE_NANOS, baseNanos), nowNanos);
-    if (!isOverloaded(nowNanos)) stuckBytes = Math.max(stuckBytes, stragglers.bytes());
-    return insideBytes - stuckBytes < bytes(nowNanos);
+        shortfall.stuckBytes(insideBytes, Math.max(PATIENCE_NANOS, answerNanos), nowNanos);
+    long excusedBytes = shortfall.isFlooded(nowNanos) ? 0 : shortfall.excusedBytes(nowNanos);
+    long bytes =
+        isOverloaded(nowNanos)
+            ? bytes(floorBytes(), slackNanos(SLACK_NANOS))
+                + Math.min(excusedBytes, bytesStoredIn(IN_TIME_NANOS - baseNanos))
+            : calmBytes() + excusedBytes;
+    return insideBytes - stuckBytes < bytes;
   }
 
   /** Retries leave half of the slack free, or first attempts would be refused for their sake. */
-  boolean hasRoomForRetries(long nowNanos) {
-    if (probe != null) return insideBytes < bytes(nowNanos) / 4;
-    return insideBytes <= bytesStoredIn(baseNanos + slackNanos(baseNanos) / 2);
+  boolean hasRoomForRetries() {
+    return insideBytes <= bytes(0, slackNanos(SLACK_NANOS) / 2);
   }
 
-  /** A flood gives up the least slack, since light projects wait in whatever queue it makes. */
+  /** A flood has the least slack, since light projects wait in its queue. */
   boolean hasRoomBesideTheLight(long nowNanos) {
-    boolean givesWay = isFlood && isOverloaded(nowNanos);
-    return hasRoom(nowNanos)
-        && (!givesWay || insideBytes < plainBytes() - bytesStoredIn(SLACK_NANOS));
+    return isOverloaded(nowNanos) && shortfall.isFlooded(nowNanos)
+        ? insideBytes < bytes(floorBytes(), slackNanos(SLACK_BESIDE_THE_LIGHT_NANOS))
+        : hasRoom(nowNanos);
   }
 
-  /** Those who could not fill the home need not wait for a probe, or for a flood's bytes. */
+  /** Those who could not fill the home need not wait for a flood's bytes, however slow it is. */
   boolean hasRoomForTheLight(long lightBytes) {
-    return lightBytes < plainBytes();
+    return lightBytes < calmBytes() + (long) (shortfall.usualRate() * IN_TIME_NANOS);
   }
 
-  /** An overloaded home's line holds the least slack of work, and what a probe is keeping out. */
-  long lineBytes(long nowNanos) {
-    return bytesStoredIn(SLACK_NANOS) + plainBytes() - bytes(nowNanos);
+  /** An overloaded home's line holds the least slack of work. */
+  long lineBytes() {
+    return bytesStoredIn(SLACK_NANOS);
   }
 
   long insideBytes() {
@@ -147,153 +120,106 @@ final class AdmissionWindow {
 
   /** How long a request that goes in now can expect to be inside. */
   long expectedNanos() {
-    return rounds.usualNanos();
+    return answerNanos;
   }
 
-  /** Answers are slow even with no queue, so the window needs a waiter's patience to grow. */
+  /** Answers are slow for no queue's fault, so the window needs a waiter's patience to grow. */
   boolean hasLongBase() {
     return baseNanos > PATIENCE_NANOS / 2;
-  }
-
-  long roundNanos() {
-    return rounds.lengthNanos();
   }
 
   boolean isOverloaded(long nowNanos) {
     return nowNanos - overloadedUntilNanos < 0;
   }
 
+  void noteOffered(long bytes, long nowNanos) {
+    shortfall.noteOffered(bytes, nowNanos);
+  }
+
   void noteOverload(long nowNanos) {
-    if (!isOverloaded(nowNanos)) {
-      raises = 0;
-      isFlood = false;
-      bestRate = rate = Math.max(rate, rounds.storedRateSoFar(shortfall.movedAtNanos()));
-      hadRate = rate > 0;
-      offeredRate = 0;
-      probe = new BaseProbe(isAbroad, raises, nowNanos);
-    }
     overloadedUntilNanos = nowNanos + OVERLOAD_NANOS;
+    allowedRefusedBytes = 0;
   }
 
   /** The first refusal begins an overload, and many keep it going. */
   void noteRefused(long bytes, long nowNanos) {
-    rounds.noteRefused(bytes);
-    if (!isOverloaded(nowNanos) || rounds.refusedRateSoFar() > FEW_REFUSALS * rate)
-      noteOverload(nowNanos);
+    allowedRefusedBytes -= bytes;
+    if (!isOverloaded(nowNanos) || allowedRefusedBytes < 0) noteOverload(nowNanos);
   }
 
   /**
    * A far home's own door has refused these, or a queue has let them wait out their patience. Other
-   * refusals from inside are for one topic, project or lane, and say nothing of the home.
+   * refusals from inside are for one topic or project, and say nothing of the home. Nor do a few.
    */
   void noteRefusedInside(long bytes, Entry entry, long nowNanos) {
-    if (isAbroad || (nowNanos - entry.atNanos > PATIENCE_NANOS && !entry.ticket.isOvertaken()))
-      noteRefused(bytes, nowNanos);
+    if (!isAbroad && nowNanos - entry.atNanos <= PATIENCE_NANOS) return;
+    allowedRefusedBytes -= bytes;
+    if (allowedRefusedBytes < 0) noteOverload(nowNanos);
   }
 
-  Entry noteIn(long bytes, long nowNanos) {
+  Entry noteIn(long bytes, long askedAtNanos, long nowNanos) {
     if (insideBytes == 0) shortfall.clear(nowNanos);
-    var entry =
-        new Entry(
-            nowNanos, insideBytes, !isOverloaded(nowNanos), stragglers.noteIn(bytes, nowNanos));
     insideBytes += bytes;
-    admittedBytes += bytes;
-    return entry;
+    return new Entry(askedAtNanos, nowNanos, storedBytes);
   }
 
-  /** It was stored in its turn, so what went in long before it waits for a slower lane. */
-  void noteOvertaking(Entry entry) {
-    stragglers.noteStored(entry.ticket);
-  }
-
-  void noteOut(long bytes, Entry entry) {
-    stragglers.noteOut(entry.ticket);
+  void noteOut(long bytes) {
     insideBytes -= bytes;
   }
 
-  /** Call it after {@link #noteOut}. */
-  void noteStored(long bytes, Entry entry, long nowNanos) {
-    hasBeenAnswered = true;
-    shortfall.noteStored(bytes, insideBytes, bestRate, nowNanos);
-    if (rounds.endIfDue(calmNanos(), nowNanos) instanceof Round round) learn(round, nowNanos);
-    long tookNanos = nowNanos - entry.atNanos;
-    rounds.noteStored(bytes, tookNanos);
-    if (showsBase(entry, nowNanos)) baseNanos = Math.max(baseNanos, tookNanos);
-    if (probe == null || !isOverloaded(nowNanos)) return;
-    var measuredNanos = probe.noteStored(bytes, entry.atNanos, baseNanos, nowNanos);
-    if (measuredNanos.isEmpty()) return;
-    if (measuredNanos.getAsLong() > baseNanos) raises++;
-    baseNanos = measuredNanos.getAsLong();
-    confirmedAtNanos = nowNanos;
-    hadRate = true;
-    probe = null;
-  }
-
-  /** A little more ahead of it cannot explain a long delay, unless a flood has come since. */
-  private boolean showsBase(Entry entry, long nowNanos) {
-    boolean isFlooded = isOverloaded(nowNanos) || (bestRate > 0 && insideBytes > 4 * FLOOR_BYTES);
-    boolean isLong = nowNanos - entry.atNanos > PATIENCE_NANOS / 2;
-    return entry.wasCalm
-        && entry.aheadBytes < (isLong && !isFlooded ? FLOOR_BYTES / 2 : NO_QUEUE_BYTES);
-  }
-
-  private void learn(Round round, long nowNanos) {
-    double smoothRate = (rate + round.storedRate()) / 2;
-    baseNanos = Math.min(baseNanos, BaseProbe.lessLuck(round.meanNanos()));
-    boolean isNear = isNear(round.meanNanos(), baseNanos);
-    bestRate = Math.max(smoothRate, BEST_RATE_FADE * bestRate);
-    if (!isOverloaded(nowNanos)) {
-      rate = Math.max(smoothRate, round.storedRate());
-      return;
+  /**
+   * Call it after {@link #noteOut}.
+   *
+   * @param queuedMillis see {@link Outcome.Stored}
+   */
+  void noteStored(long bytes, Entry entry, int queuedMillis, long nowNanos) {
+    long tookNanos = Math.max(1, nowNanos - entry.atNanos);
+    boolean isFirst = storedBytes == 0;
+    // A slow first answer may be a cold home's, whose rate says nothing yet.
+    if (isFirst && tookNanos > CALM_SLACK_NANOS) fixedThroughBytes = FIXED_BYTES;
+    storedBytes += bytes;
+    long spanBytes = Math.max(insideBytes + bytes, bytesStoredIn(AVERAGED_NANOS));
+    double weight = isFirst ? 1 : bytes / (2.0 * spanBytes);
+    rate += weight * ((double) (storedBytes - entry.storedBytes) / tookNanos - rate);
+    answerNanos += (long) (weight * (tookNanos - answerNanos));
+    requestBytes += (long) (weight * (bytes - requestBytes));
+    if (queuedMillis != Outcome.Stored.UNTOLD) {
+      long unqueuedNanos = nowNanos - entry.askedAtNanos - MILLISECONDS.toNanos(queuedMillis);
+      baseNanos += (long) (weight * (Math.clamp(unqueuedNanos, 0, tookNanos) - baseNanos));
+      reportedAtBytes = storedBytes;
     }
-    // A probe stores less on purpose. Otherwise, with no queue, a higher rate is believed at once.
-    if (probe == null) rate = isNear ? Math.max(smoothRate, round.storedRate()) : smoothRate;
-    else if (!hadRate) rate = Math.max(rate, round.storedRate());
-    noteOffered(round.offeredRate(), nowNanos);
-    if (round.offeredRate() < FALLEN_LOAD * bestRate) overloadedUntilNanos = nowNanos;
-    isFlood = round.offeredRate() > 2 * bestRate;
-    if (isNear) confirmedAtNanos = nowNanos;
-    if (probe == null && nowNanos - confirmedAtNanos > BaseProbe.intervalNanos(round.meanNanos()))
-      probe = new BaseProbe(isAbroad, raises, nowNanos);
+    allowedRefusedBytes =
+        Math.min(
+            allowedRefusedBytes + bytes / STORED_PER_REFUSED,
+            bytesStoredIn(OVERLOAD_NANOS) / STORED_PER_REFUSED);
+    shortfall.learn(isOverloaded(nowNanos), answerNanos - baseNanos > SLACK_NANOS, nowNanos);
+    long usualBytes = (long) (shortfall.usualRate() * baseNanos);
+    shortfall.noteStored(bytes, Math.max(0, insideBytes + bytes - usualBytes), nowNanos);
   }
 
-  /** Long holds are for a flood. One that outlasted it would refuse a load that fits. */
-  private void noteOffered(double latestRate, long nowNanos) {
-    if (probe == null) offeredRate = (offeredRate + latestRate) / 2;
-    fallen.note(latestRate < FALLEN_LOAD * offeredRate, nowNanos);
-    if (probe == null || !fallen.hasLasted(OVERLOAD_NANOS, nowNanos)) return;
-    raises = 0;
-    probe.forgetRaises();
+  private long calmBytes() {
+    long bytes =
+        bytes(
+            isAbroad ? CALM_FLOOR_ABROAD_BYTES : CALM_FLOOR_BYTES,
+            Math.clamp(baseNanos, CALM_SLACK_NANOS, PATIENCE_NANOS));
+    return storedBytes < fixedThroughBytes ? Math.max(FIXED_BYTES, bytes) : bytes;
   }
 
-  private long bytes(long nowNanos) {
-    if (!isOverloaded(nowNanos)) return calmBytes(nowNanos);
-    if (probe == null) return plainBytes();
-    return Math.max(FLOOR_BYTES / 2, (long) (probe.part() * bytesStoredIn(baseNanos)));
+  private long bytes(long floorBytes, long slackNanos) {
+    boolean isTold = reportedAtBytes > 0 && storedBytes - reportedAtBytes < FIXED_BYTES;
+    return isTold ? floorBytes + bytesStoredIn(baseNanos + slackNanos) : FIXED_BYTES;
   }
 
-  private long calmBytes(long nowNanos) {
-    boolean isCold = admittedBytes < FIRST_BYTES && baseNanos > CALM_SLACK_NANOS;
-    if (!hasBeenAnswered || isCold) return UNMEASURED_BYTES;
-    double latestRate = Math.max(rate, rounds.storedRateSoFar(shortfall.movedAtNanos()));
-    return (isAbroad ? CALM_FLOOR_ABROAD_BYTES : FLOOR_BYTES)
-        + (long) (latestRate * calmNanos())
-        + shortfall.excusedBytes(bestRate, nowNanos);
+  /** A request waits for the slowest of its lanes, so with one at a time the others would idle. */
+  private long floorBytes() {
+    return Math.min(FLOOR_BYTES + 2 * requestBytes, CALM_FLOOR_BYTES);
   }
 
-  private long plainBytes() {
-    return FLOOR_BYTES + bytesStoredIn(baseNanos + slackNanos(baseNanos));
-  }
-
-  private long calmNanos() {
-    return baseNanos + Math.clamp(baseNanos, CALM_SLACK_NANOS, PATIENCE_NANOS);
-  }
-
-  private static long slackNanos(long baseNanos) {
-    return Math.clamp((long) (SLACK_PART * baseNanos), SLACK_NANOS, PATIENCE_NANOS);
+  private long slackNanos(long leastNanos) {
+    return Math.clamp(baseNanos / 2, leastNanos, PATIENCE_NANOS);
   }
 
   private long bytesStoredIn(long nanos) {
-    return (long) (rate * nanos);
+    return (long) (rate * Math.max(0, nanos));
   }
 }

@@ -30,6 +30,8 @@ final class Demand {
   private long mostAdmitted;
   private long admittedInAll;
   private long offeredByTheLight;
+  private long offeredInAll;
+  private long retried;
   private long halvedAtNanos;
 
   Demand(long nowNanos) {
@@ -47,10 +49,21 @@ final class Demand {
   void noteOffered(Account account, long bytes) {
     if (asksLittle(account) || isOutshouted(account)) offeredByTheLight += bytes;
     account.offered += bytes;
+    offeredInAll += bytes;
     mostOffered = Math.max(mostOffered, account.offered);
   }
 
-  /** Half counts each way, so that shares hold while a probe lets nothing in. */
+  /** Beside {@link #noteOffered}. */
+  void noteRetry(long bytes) {
+    retried += bytes;
+  }
+
+  /** If anything is too much for the home, it is the retries. */
+  boolean doFirstAttemptsFit() {
+    return offeredInAll - retried < 0.9 * admittedInAll;
+  }
+
+  /** Half counts each way, so that shares hold while the window lets nothing in. */
   void noteInOrOut(Account account, long bytes) {
     account.admitted += bytes / 2;
     admittedInAll += bytes / 2;
@@ -87,6 +100,8 @@ final class Demand {
     mostAdmitted >>= halvings;
     admittedInAll >>= halvings;
     offeredByTheLight >>= halvings;
+    offeredInAll >>= halvings;
+    retried >>= halvings;
     for (var account : accounts.values()) {
       account.offered >>= halvings;
       account.admitted >>= halvings;

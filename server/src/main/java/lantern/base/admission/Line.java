@@ -22,12 +22,6 @@ final class Line {
   /** A slow home answers in bunches, so its line must outlast the gap between two. */
   private static final long LEAST_PATIENCE_NANOS = MILLISECONDS.toNanos(250);
 
-  /**
-   * Light parties may have this much inside however full the window is. A flood's bytes can fill it
-   * for seconds, behind a thin link that the light ones would cross at once.
-   */
-  private static final long LIGHT_RESERVE_BYTES = 64 << 10;
-
   private static final long SWEEP_EVERY_NANOS = MILLISECONDS.toNanos(10);
 
   /**
@@ -50,7 +44,7 @@ final class Line {
 
   private long sweepAtNanos;
 
-  /** Retries get their turn once first attempts have all found room for a round. */
+  /** Retries get their turn once first attempts have all found room for an answer's time. */
   private long retriesFromNanos;
 
   Line(boolean isAbroad, long nowNanos) {
@@ -77,17 +71,22 @@ final class Line {
   boolean turnsAway(Party party, long bytes, boolean isRetry, long cameAtNanos, long nowNanos) {
     if (!window.isOverloaded(nowNanos)) return false;
     demand.advanceTo(nowNanos);
+    if (isRetry) demand.noteRetry(bytes);
     var own = demand.of(party);
     if (demand.isLight(own)) return false;
-    long fullBytes = window.lineBytes(nowNanos);
+    long fullBytes = window.lineBytes();
     boolean isRefused =
         nowNanos - cameAtNanos > OVERDUE_NANOS
             || (isRetry && !hasRoomForRetries(nowNanos))
-            || (waiters.size() > fullBytes && own.waiting * demand.parties() > fullBytes);
+            || (isShort(nowNanos)
+                && waiters.size() > fullBytes
+                && own.waiting * demand.parties() > fullBytes);
     if (!isRefused) return false;
     demand.noteOffered(own, bytes);
     window.noteRefused(bytes, nowNanos);
-    if (!isRetry) retriesFromNanos = nowNanos + window.roundNanos();
+    if (isRetry) return true;
+    window.noteOffered(bytes, nowNanos);
+    retriesFromNanos = nowNanos + Math.max(OVERDUE_NANOS, window.expectedNanos());
     return true;
   }
 
@@ -97,6 +96,7 @@ final class Line {
     var own = demand.of(waiter.party);
     boolean isNext = isEmpty() || (own.waiting == 0 && demand.isLight(own));
     demand.noteOffered(own, waiter.bytes);
+    window.noteOffered(waiter.bytes, nowNanos);
     return isNext && hasRoomFor(waiter.party, nowNanos);
   }
 
@@ -158,19 +158,21 @@ final class Line {
         !window.hasLongBase()
             && waitedNanos > LEAST_PATIENCE_NANOS
             && waitedNanos + window.expectedNanos() > ANSWER_NANOS;
-    return (wouldBeLate || window.isOverloaded(nowNanos))
-        && !demand.isLight(demand.of(waiter.party));
+    return (wouldBeLate || isShort(nowNanos)) && !demand.isLight(demand.of(waiter.party));
+  }
+
+  /** Each first attempt that is refused is retried for seconds, so those that fit may wait. */
+  private boolean isShort(long nowNanos) {
+    return window.isOverloaded(nowNanos) && !demand.doFirstAttemptsFit();
   }
 
   private boolean hasRoomForRetries(long nowNanos) {
-    return isEmpty() && nowNanos - retriesFromNanos >= 0 && window.hasRoomForRetries(nowNanos);
+    return isEmpty() && nowNanos - retriesFromNanos >= 0 && window.hasRoomForRetries();
   }
 
   private boolean hasRoomFor(Party party, long nowNanos) {
     if (!demand.isLight(demand.of(party))) return hasRoomForAnyone(nowNanos);
-    return insideLightBytes < LIGHT_RESERVE_BYTES
-        || (demand.hasLight() && window.hasRoomForTheLight(insideLightBytes))
-        || window.hasRoom(nowNanos);
+    return window.hasRoomForTheLight(insideLightBytes) || window.hasRoom(nowNanos);
   }
 
   private boolean hasRoomForAnyone(long nowNanos) {

@@ -6,8 +6,23 @@ import lantern.base.topic.Epoch;
 
 /** What became of one draft. */
 public sealed interface Outcome {
-  /** Durable on a majority of the home. */
-  record Stored(Cursor cursor, boolean duplicate) implements Outcome {}
+  /**
+   * Durable on a majority of the home.
+   *
+   * @param queuedMillis how much sooner an idle home would have answered. See {@link QueueGauge}
+   */
+  record Stored(Cursor cursor, boolean duplicate, int queuedMillis) implements Outcome {
+    /** It came from no lane's leader, or by way of a process of 0.7.0. */
+    public static final int UNTOLD = -1;
+
+    public Stored(Cursor cursor, boolean duplicate) {
+      this(cursor, duplicate, UNTOLD);
+    }
+
+    public Stored queuedFor(int millis) {
+      return new Stored(cursor, duplicate, millis);
+    }
+  }
 
   /** It, or another draft of its topic in the same request, named a number that is not next. */
   record WrongSeq(long head) implements Outcome {}

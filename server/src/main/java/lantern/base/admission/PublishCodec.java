@@ -38,8 +38,10 @@ public final class PublishCodec {
 
   public static void write(Outcome outcome, WireWriter out) {
     switch (outcome) {
-      case Outcome.Stored(Cursor cursor, boolean duplicate) ->
-          out.number(0).int64(cursor.epoch().value()).number(cursor.seq()).flag(duplicate);
+      case Outcome.Stored(Cursor cursor, boolean duplicate, int queuedMillis) -> {
+        out.number(0).int64(cursor.epoch().value()).number(cursor.seq()).flag(duplicate);
+        if (queuedMillis != Outcome.Stored.UNTOLD) out.number(queuedMillis);
+      }
       case Outcome.WrongSeq(long head) -> out.number(1).number(head);
       case Outcome.Refused refused -> out.number(2).choice(refused);
       case Outcome.Unknown _ -> out.number(3);
@@ -51,7 +53,11 @@ public final class PublishCodec {
 
   public static Outcome readOutcome(WireReader in) {
     return switch (in.kind(6)) {
-      case 0 -> new Outcome.Stored(new Cursor(new Epoch(in.int64()), in.count()), in.flag());
+      case 0 ->
+          new Outcome.Stored(
+              new Cursor(new Epoch(in.int64()), in.count()),
+              in.flag(),
+              in.hasMore() ? in.below(Integer.MAX_VALUE) : Outcome.Stored.UNTOLD);
       case 1 -> new Outcome.WrongSeq(in.count());
       case 2 -> in.choice(Outcome.Refused.values());
       case 3 -> new Outcome.Unknown();

@@ -1,18 +1,41 @@
 package lantern.base.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * How many of the bytes inside a door are there because the home has stalled, and not because it is
- * full. A full home answers as fast as it ever has. In an election, a slow fsync or a change of
- * route it falls short of that, and makes up for it later.
+ * How many of the bytes inside a door are there because the home is slow, and not because it is
+ * flooded. A flooded home stores more than it usually does. In an election, on starved hosts or
+ * after a change of route it stores less, and makes up for that later.
  */
 final class Shortfall {
-  /** A home falls short below this part of its best rate, which was a lucky one. */
-  private static final double EXPECTED_PART = 0.75;
+  /** A door may get several times its load meanwhile, from the clients of replicas that died. */
+  private static final int TIMES = 3;
 
-  /** Half of the time in which a publish must be written. */
-  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(1500);
+  /** A door is flooded once it has been offered so long a stretch of its usual load beyond that. */
+  private static final long SURGE_NANOS = MILLISECONDS.toNanos(300);
+
+  /** So that a burst is soon forgotten. */
+  private static final long SURGE_MAX_NANOS = MILLISECONDS.toNanos(800);
+
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A home that has been slow for about this long is no longer expected to be quicker. */
+  private static final double MEMORY_NANOS = SECONDS.toNanos(10);
+
+  /** Of what an overloaded home stores. A load as large as the whole is no usual one. */
+  private static final double USUAL_PART = 0.75;
+
+  /** In bytes stored a nanosecond. */
+  private double usualRate;
+
+  private long offeredAtNanos;
+
+  /** What has been offered beyond {@link #TIMES} the usual rate. */
+  private long surgeBytes;
+
+  private long periodSinceNanos;
+  private long periodBytes;
 
   /** When something was last stored, or went in while nothing was inside. */
   private long movedAtNanos;
@@ -20,39 +43,66 @@ final class Shortfall {
   /** What the home should have stored by then, and had not. */
   private long shortBytes;
 
-  /** The most that it has been short, while that much is still inside. */
-  private long excusedBytes;
+  /** The most that was excused lately, while about that much is still inside. */
+  private long heldBytes;
 
   /** What was inside when the present silence grew long. */
   private long stuckBytes;
 
   Shortfall(long nowNanos) {
-    movedAtNanos = nowNanos;
+    movedAtNanos = periodSinceNanos = offeredAtNanos = nowNanos;
   }
 
-  long movedAtNanos() {
-    return movedAtNanos;
+  double usualRate() {
+    return usualRate;
+  }
+
+  /** Refused retries do not count, since refusals cause them. */
+  void noteOffered(long bytes, long nowNanos) {
+    surgeBytes = Math.min(surgeBytes(nowNanos) + bytes, (long) (usualRate * SURGE_MAX_NANOS));
+    offeredAtNanos = nowNanos;
+  }
+
+  boolean isFlooded(long nowNanos) {
+    return surgeBytes(nowNanos) >= usualRate * SURGE_NANOS;
   }
 
   /** Nothing is inside, so nothing is owed. */
   void clear(long nowNanos) {
     movedAtNanos = nowNanos;
-    shortBytes = excusedBytes = stuckBytes = 0;
+    shortBytes = heldBytes = stuckBytes = 0;
   }
 
   /**
-   * @param insideBytes without those that were stored
+   * Call it before {@link #noteStored}. Answers come in bunches, so a period ends as one begins.
    */
-  void noteStored(long bytes, long insideBytes, double bestRate, long nowNanos) {
-    excusedBytes = Math.min(excusedBytes(bestRate, nowNanos), insideBytes + bytes);
-    shortBytes = Math.clamp(shortBytes(bestRate, nowNanos) - bytes, 0, insideBytes);
+  void learn(boolean isOverloaded, boolean hasQueue, long nowNanos) {
+    if (isOverloaded) heldBytes = 0;
+    long nanos = nowNanos - periodSinceNanos;
+    if (nanos < PERIOD_NANOS) return;
+    double rate = (double) periodBytes / nanos;
+    if (isOverloaded) rate = Math.min(usualRate, USUAL_PART * rate);
+    double weight = Math.min(1, nanos / MEMORY_NANOS);
+    usualRate += (rate - usualRate) * (rate > usualRate && !hasQueue ? 0.5 : weight);
+    heldBytes -= (long) (heldBytes * weight);
+    periodSinceNanos = nowNanos;
+    periodBytes = 0;
+  }
+
+  /**
+   * @param lateBytes what is inside, beyond what the usual load keeps there
+   */
+  void noteStored(long bytes, long lateBytes, long nowNanos) {
+    heldBytes = Math.min(excusedBytes(nowNanos), TIMES * lateBytes);
+    shortBytes = Math.clamp(shortBytes(nowNanos) - bytes, 0, lateBytes);
+    periodBytes += bytes;
     movedAtNanos = nowNanos;
     stuckBytes = 0;
   }
 
-  long excusedBytes(double bestRate, long nowNanos) {
-    long mostBytes = (long) (bestRate * LONGEST_NANOS);
-    return Math.min(mostBytes, Math.max(excusedBytes, shortBytes(bestRate, nowNanos)));
+  /** What a door lets in beyond its window. */
+  long excusedBytes(long nowNanos) {
+    return Math.max(heldBytes, TIMES * shortBytes(nowNanos));
   }
 
   /**
@@ -64,7 +114,11 @@ final class Shortfall {
     return stuckBytes;
   }
 
-  private long shortBytes(double bestRate, long nowNanos) {
-    return shortBytes + (long) (EXPECTED_PART * bestRate * (nowNanos - movedAtNanos));
+  private long surgeBytes(long nowNanos) {
+    return Math.max(0, surgeBytes - (long) (TIMES * usualRate * (nowNanos - offeredAtNanos)));
+  }
+
+  private long shortBytes(long nowNanos) {
+    return shortBytes + (long) (usualRate * (nowNanos - movedAtNanos));
   }
 }

@@ -126,7 +126,7 @@ final class LaneNotes {
       forgetIfDone(room);
     }
     hasMoreAtOnce = isAnswered && (hasMore || taken < sent.size());
-    if (outcome instanceof Outcome.Stored(_, boolean hasUnstoredLeaves)) {
+    if (outcome instanceof Outcome.Stored(_, boolean hasUnstoredLeaves, _)) {
       lastAnswered = note.number();
       if (!hasUnstoredLeaves)
         leavers.stream().filter(it -> it.isLeaveTaken).toList().forEach(this::forget);

@@ -1,6 +1,7 @@
 package lantern.replication.publish;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.base.cluster.Invariants.check;
 
 import java.util.ArrayList;
@@ -35,7 +36,8 @@ final class Hop {
    */
   private static final long UNREPLIED_MAX_BYTES = 64 << 20;
 
-  private static final long WAIT_NANOS = MILLISECONDS.toNanos(1000);
+  /** For a tunnel, where a large request may take as long again to cross. */
+  private static final long HEAVY_WAIT_NANOS = SECONDS.toNanos(1);
 
   /**
    * @param scope for the receiver
@@ -70,20 +72,25 @@ final class Hop {
     if (!hasWaiting()) backlog.clear();
     long own = bytesByProject.merge(proposal.project, proposal.sizeBytes, Long::sum);
     long all = light.size() + heavy.size() + unrepliedBytes + proposal.sizeBytes;
-    var queue = own > LIGHT_BYTES && own * bytesByProject.size() >= all ? heavy : light;
-    long untilNanos = Math.min(proposal.deadlineNanos, nowNanos + WAIT_NANOS);
-    queue.add(proposal.project, new Waiting(proposal, scope, untilNanos), proposal.sizeBytes);
+    boolean isHeavy = own > LIGHT_BYTES && own * bytesByProject.size() >= all;
+    var queue = isHeavy ? heavy : light;
+    long untilNanos = proposal.deadlineNanos;
+    if (tunnel != null && isHeavy) untilNanos = Math.min(untilNanos, nowNanos + HEAVY_WAIT_NANOS);
+    if (backlog.refuses(queue.size(), proposal.deadlineNanos - nowNanos)) {
+      forget(proposal);
+      proposal.refuse(Outcome.Refused.OVERLOADED);
+    } else {
+      queue.add(proposal.project, new Waiting(proposal, scope, untilNanos), proposal.sizeBytes);
+    }
   }
 
   /** Sends what the link has room for, and returns whether more waits. */
   boolean pump(long nowNanos) {
-    long firstId = nextId;
+    long unrepliedBefore = unrepliedBytes;
     pump(light, TrafficClass.LIGHT, nowNanos);
     pump(heavy, TrafficClass.HEAVY, nowNanos);
-    // Between regions a burst may well take a second, while the link's rate is being found.
-    if (tunnel == null && nextId > firstId && backlog.needsSweep(!hasWaiting(), nowNanos)) {
-      refuseIf(it -> backlog.isOverdue(it.proposal, nowNanos));
-    }
+    long sentBytes = unrepliedBytes - unrepliedBefore;
+    if (sentBytes > 0) backlog.noteServed(sentBytes, !hasWaiting(), nowNanos);
     return hasWaiting();
   }
 
@@ -122,18 +129,21 @@ final class Hop {
         bytesByProject.isEmpty() == (unrepliedBytes == 0 && !hasWaiting()),
         "a link's bytes are those of its proposals");
     if (count == 0) notStored.accept(proposal);
-    else proposal.answer(reply.outcomes());
+    else proposal.answer(reply.outcomes(), this::queuedMillisHere);
+  }
+
+  /** A leader cannot see a queue on the way back, and a far one takes the journey for a queue. */
+  private int queuedMillisHere(int toldMillis) {
+    if (toldMillis == Outcome.Stored.UNTOLD) return toldMillis;
+    long moreNanos = tunnel == null ? link.queueDelayNanos() : -tunnel.route().roundTripNanos();
+    return Math.clamp(toldMillis + NANOSECONDS.toMillis(moreNanos), 0, Integer.MAX_VALUE);
   }
 
   /** Hands back what should now go another way, and refuses what has waited too long. */
   void shed(Predicate<LaneId> leadsTo, long nowNanos) {
     if (!hasWaiting()) return;
     takeIf(it -> !leadsTo.test(it.proposal.lane)).forEach(notStored);
-    refuseIf(it -> nowNanos > it.untilNanos);
-  }
-
-  private void refuseIf(Predicate<Waiting> isChosen) {
-    takeIf(isChosen).forEach(proposal -> proposal.refuse(Outcome.Refused.OVERLOADED));
+    takeIf(it -> nowNanos > it.untilNanos).forEach(it -> it.refuse(Outcome.Refused.OVERLOADED));
   }
 
   private List<Proposal> takeIf(Predicate<Waiting> isChosen) {

@@ -1,10 +1,13 @@
 package lantern.replication.publish;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static lantern.base.cluster.Invariants.check;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntUnaryOperator;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
@@ -28,6 +31,8 @@ final class Proposal {
     /** From a neighbour that took this replica for the leader. If it is not, it goes back. */
     LEADER_ONLY
   }
+
+  static final long WRITE_WITHIN_NANOS = MILLISECONDS.toNanos(3000);
 
   final LaneId lane;
   final List<Draft> drafts;
@@ -64,6 +69,11 @@ final class Proposal {
     this.project = Draft.projectOf(drafts);
   }
 
+  /** Since its request was read. Across regions, that is longer by the doubt about their clocks. */
+  long ageNanos(long nowNanos) {
+    return nowNanos - (deadlineNanos - WRITE_WITHIN_NANOS);
+  }
+
   /** Call it as the proposal goes onto a link or into a log. */
   void leave() {
     check(!mayBeStored, "a publish is in one place at a time");
@@ -81,6 +91,17 @@ final class Proposal {
     check(mayBeStored, "only a publish that has left has outcomes");
     check(outcomes.size() == drafts.size(), "each draft has one outcome");
     tell(outcomes);
+  }
+
+  /** The same, with the time that each stored draft queued changed by {@code millis}. */
+  void answer(List<Outcome> outcomes, IntUnaryOperator millis) {
+    var told = new ArrayList<>(outcomes);
+    told.replaceAll(
+        it ->
+            it instanceof Outcome.Stored done
+                ? done.queuedFor(millis.applyAsInt(done.queuedMillis()))
+                : it);
+    answer(told);
   }
 
   void refuse(Outcome.Refused why) {

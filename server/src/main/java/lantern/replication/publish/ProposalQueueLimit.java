@@ -3,67 +3,64 @@ package lantern.replication.publish;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Bounds the wait in a queue behind the doors. A door sees all of a home's lanes together, and may
- * miss that one leader or link is offered too much. As in CoDel, a queue counts as standing only if
- * it is being served and still does not empty, so a burst or a stall is not refused.
+ * Bounds a queue behind the doors. A door sees all of a home's lanes together, and may miss that
+ * one leader or link is offered too much. The queue refuses a newcomer at once if, at the rate at
+ * which it is being served, that would miss its deadline anyway. A queue has such a rate only while
+ * it is served and still does not empty, so a burst or a stall is not refused.
  */
 final class ProposalQueueLimit {
-  private static final long STANDING_NANOS = MILLISECONDS.toNanos(500);
-  private static final long HICCUP_NANOS = MILLISECONDS.toNanos(2500);
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
-  private static final long SWEEP_EVERY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(500);
 
   /** One large batch may take all that time, and be followed by a small one. */
-  private static final int STANDING_SERVINGS = 3;
+  private static final int PERIOD_SERVINGS = 3;
 
-  private final long firstStandNanos;
-  private long sweepAtNanos = Long.MAX_VALUE;
-  private long strictUntilNanos = Long.MIN_VALUE;
+  /** A proposal's turn must come this long before its deadline, since rates vary. */
+  private static final long MARGIN_NANOS = MILLISECONDS.toNanos(1000);
 
-  /** Who came earlier is spared, since its turn is near, and its refusal would not be quick. */
-  private long sparesUntilNanos;
+  private boolean isStanding;
 
+  // Of this period.
+  private long sinceNanos;
+  private long servedBytes;
   private int servings;
 
-  /** For a link. */
-  ProposalQueueLimit() {
-    this(STANDING_NANOS);
+  // In bytes a nanosecond, or 0. It takes two, and the higher counts, since a stall makes one
+  // period slow.
+  private double rate;
+  private double earlierRate;
+
+  /** Call it after serving from the queue. */
+  void noteServed(long bytes, boolean isEmpty, long nowNanos) {
+    if (isEmpty) {
+      clear();
+    } else if (!isStanding) {
+      isStanding = true;
+      beginPeriod(nowNanos);
+    } else {
+      servedBytes += bytes;
+      if (++servings < PERIOD_SERVINGS || nowNanos - sinceNanos < PERIOD_NANOS) return;
+      earlierRate = rate;
+      rate = (double) servedBytes / (nowNanos - sinceNanos);
+      beginPeriod(nowNanos);
+    }
   }
 
-  private ProposalQueueLimit(long firstStandNanos) {
-    this.firstStandNanos = firstStandNanos;
+  /** The queue has been emptied. */
+  void clear() {
+    isStanding = false;
+    rate = earlierRate = 0;
   }
 
   /**
-   * Hosts that are slow for a moment make a leader's queue stand, so at first it may do so long.
+   * @param leftNanos until the newcomer must have left the queue
    */
-  static ProposalQueueLimit forLeader() {
-    return new ProposalQueueLimit(HICCUP_NANOS);
+  boolean refuses(long aheadBytes, long leftNanos) {
+    long waitNanos = Math.max(PERIOD_NANOS, leftNanos - MARGIN_NANOS);
+    return earlierRate > 0 && aheadBytes > Math.max(rate, earlierRate) * waitNanos;
   }
 
-  /** Call it after serving from the queue. If true, refuse those that are {@link #isOverdue}. */
-  boolean needsSweep(boolean isEmpty, long nowNanos) {
-    servings = Math.min(servings + 1, STANDING_SERVINGS);
-    if (isEmpty) {
-      clear();
-    } else if (sweepAtNanos == Long.MAX_VALUE) {
-      sweepAtNanos = nowNanos + (nowNanos < strictUntilNanos ? STANDING_NANOS : firstStandNanos);
-      sparesUntilNanos = sweepAtNanos - STANDING_NANOS - PATIENCE_NANOS;
-    }
-    if (nowNanos < sweepAtNanos || servings < STANDING_SERVINGS) return false;
-    sweepAtNanos = nowNanos + SWEEP_EVERY_NANOS;
-    strictUntilNanos = nowNanos + HICCUP_NANOS;
-    return true;
-  }
-
-  /** The queue has been emptied without being served. */
-  void clear() {
-    sweepAtNanos = Long.MAX_VALUE;
-    servings = 0;
-  }
-
-  boolean isOverdue(Proposal proposal, long nowNanos) {
-    return proposal.cameAtNanos > sparesUntilNanos
-        && nowNanos - proposal.cameAtNanos > PATIENCE_NANOS;
+  private void beginPeriod(long nowNanos) {
+    sinceNanos = nowNanos;
+    servedBytes = servings = 0;
   }
 }

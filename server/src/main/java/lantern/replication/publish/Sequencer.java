@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lantern.base.admission.Outcome.Refused;
+import lantern.base.admission.QueueGauge;
 import lantern.base.fairness.FairQueue;
 import lantern.base.fairness.FairQueue.Place;
 import lantern.base.log.Entry;
@@ -59,7 +60,8 @@ final class Sequencer {
       List<Place<String, Proposal>> places,
       Prepared<Numbering.Batch> batch,
       Entry after,
-      boolean overlaps) {}
+      boolean overlaps,
+      long atNanos) {}
 
   private final Lane lane;
   private final Registrar.Office office;
@@ -68,7 +70,7 @@ final class Sequencer {
   private final int overlapFromBytes;
   private final FairQueue<String, Proposal> waiting = new FairQueue<>();
   private final WrittenBatches written;
-  private final ProposalQueueLimit backlog = ProposalQueueLimit.forLeader();
+  private final ProposalQueueLimit backlog = new ProposalQueueLimit();
 
   /** Used by the worker, so only between batches here. */
   private final Numbering.Limits limits;
@@ -78,6 +80,9 @@ final class Sequencer {
 
   /** A project that has the lane to itself delays nobody, and may fill whole batches. */
   private long sharedUntilNanos = Long.MIN_VALUE;
+
+  /** The projects that the last batch left waiting. Any other goes to the front. */
+  private Set<String> passedOver = Set.of();
 
   private int batchBytes = BATCH_BYTES;
   private String lastProject = "";
@@ -91,11 +96,12 @@ final class Sequencer {
       int homeLanes,
       int overlapFromBytes,
       Registrar.Office office,
+      QueueGauge gauge,
       Consumer<Proposal> notStored,
       long nowNanos) {
     this.lane = lane;
     this.office = office;
-    this.written = new WrittenBatches(lane);
+    this.written = new WrittenBatches(lane, gauge);
     this.notStored = notStored;
     this.projectBatchBytes =
         Math.min(BATCH_BYTES, PROJECT_BYTES_PER_WORKER * lane.index().workers() / homeLanes);
@@ -108,8 +114,13 @@ final class Sequencer {
             new KeptRoom(lane.index(), homeLanes));
   }
 
-  void add(Proposal proposal) {
+  void add(Proposal proposal, long nowNanos) {
     if (waiting.isEmpty()) backlog.clear();
+    if (passedOver.contains(proposal.project)
+        && backlog.refuses(waiting.size(), proposal.deadlineNanos - nowNanos)) {
+      proposal.refuse(Refused.OVERLOADED);
+      return;
+    }
     if (!proposal.project.equals(lastProject) && !proposal.drafts.getFirst().topic().isHidden()) {
       sharedUntilNanos = proposal.deadlineNanos;
       lastProject = proposal.project;
@@ -196,12 +207,10 @@ final class Sequencer {
     limits.topics().update(nowNanos);
     boolean overlaps = isWorthOverlapping();
     long projectBytes = projectBatchBytes * Math.max(1, written.commitNanos() / QUICK_COMMIT_NANOS);
+    long waitingBytes = waiting.size();
     var places = waiting.take(batchBytes, nowNanos < sharedUntilNanos ? projectBytes : batchBytes);
-    if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
-      waiting
-          .takeIf(it -> backlog.isOverdue(it, nowNanos))
-          .forEach(it -> it.refuse(Refused.OVERLOADED));
-    }
+    backlog.noteServed(waitingBytes - waiting.size(), waiting.isEmpty(), nowNanos);
+    passedOver = waiting.isEmpty() ? Set.of() : waiting.partiesWithOver(0);
     var proposals = places.stream().map(place -> place.item().drafts).toList();
     var index = lane.index();
     var last = lane.log().last();
@@ -214,7 +223,7 @@ final class Sequencer {
               limits.keptBytes().update();
               return Numbering.batchOf(proposals, index, epoch, limits, registrar);
             });
-    preparing = new Preparing(places, batch, last, overlaps);
+    preparing = new Preparing(places, batch, last, overlaps, nowNanos);
   }
 
   /** Call it after {@link #shed}, so that no proposal is written after its deadline. */
@@ -222,6 +231,7 @@ final class Sequencer {
     if (preparing == null || awaitsWorker() || !appender.isReady(preparing.overlaps, nowNanos))
       return;
     var proposals = proposalsIn(preparing.places);
+    long takenAtNanos = preparing.atNanos;
     var last = lane.log().last();
     // Within a term only this sequencer adds events, so the numbers still follow the log's.
     boolean follows =
@@ -242,7 +252,7 @@ final class Sequencer {
             BATCH_BYTES,
             UNCOMPRESSED_BATCH_BYTES);
     var entry = appender.write(batch.eventCount(), batch.body(), nowNanos);
-    written.add(proposals, batch.outcomes(), entry, nowNanos);
+    written.add(proposals, batch.outcomes(), entry, takenAtNanos, nowNanos);
   }
 
   /** Its proposals wait again, but no other batch starts until the worker has finished with it. */
@@ -252,7 +262,7 @@ final class Sequencer {
     preparing =
         preparing.batch.isDone()
             ? null
-            : new Preparing(List.of(), preparing.batch, preparing.after, true);
+            : new Preparing(List.of(), preparing.batch, preparing.after, true, preparing.atNanos);
   }
 
   private static List<Proposal> proposalsIn(List<Place<String, Proposal>> places) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.function.Consumer;
+import lantern.base.admission.QueueGauge;
 import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.replication.consensus.Leaders;
@@ -15,6 +16,7 @@ final class Sequencers {
   private final List<Sequencer> sequencers;
   private final Leaders leaders;
   private final Cadence cadence;
+  private final QueueGauge gauge = new QueueGauge();
   private int newEvents;
 
   /**
@@ -33,7 +35,13 @@ final class Sequencers {
             .map(
                 lane ->
                     new Sequencer(
-                        lane, homeLanes.size(), overlapFromBytes, office, notStored, nowNanos))
+                        lane,
+                        homeLanes.size(),
+                        overlapFromBytes,
+                        office,
+                        gauge,
+                        notStored,
+                        nowNanos))
             .toList();
     this.leaders = leaders;
     this.cadence = new Cadence(replicas, nowNanos);
@@ -43,8 +51,8 @@ final class Sequencers {
     cadence.setReplicas(replicas);
   }
 
-  void add(Proposal proposal) {
-    sequencers.get(proposal.lane.number()).add(proposal);
+  void add(Proposal proposal, long nowNanos) {
+    sequencers.get(proposal.lane.number()).add(proposal, nowNanos);
     newEvents += proposal.drafts.size();
   }
 
@@ -79,6 +87,7 @@ final class Sequencers {
           sequencer.prepare(unapplied, appender, nowNanos);
           appender.expectBatch();
           cadence.noteBatch(nowNanos);
+          gauge.setGap(cadence.dueAtNanos() - nowNanos);
         } else {
           if (soon) appender.expectBatch();
           batchWaits = true;

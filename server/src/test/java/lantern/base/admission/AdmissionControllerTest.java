@@ -3,6 +3,7 @@ package lantern.base.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
@@ -24,9 +25,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class AdmissionControllerTest {
   private static final Draft FLOOD = draft("lisbon/flood/a");
   private static final Draft QUIET = draft("lisbon/quiet/a");
-  private static final Outcome STORED = new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
+  private static final Outcome.Stored STORED =
+      new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
 
-  private record Inside(int events, long atMillis, Consumer<List<Outcome>> answer) {}
+  private record Inside(int events, long askedAtMillis, Consumer<List<Outcome>> answer) {}
+
+  private record Answered(long atMillis, Runnable answer) {}
 
   /** How long each answer took, in milliseconds. */
   private record Answers(List<Long> stored, List<Long> refused) {
@@ -36,7 +40,7 @@ final class AdmissionControllerTest {
   }
 
   private final ArrayDeque<Inside> queue = new ArrayDeque<>();
-  private final ArrayDeque<Inside> onTheWayBack = new ArrayDeque<>();
+  private final ArrayDeque<Answered> onTheWayBack = new ArrayDeque<>();
   private long nowMillis;
   private int capacity = 20;
   private int roundTripMillis = 5;
@@ -45,7 +49,8 @@ final class AdmissionControllerTest {
 
   private AdmissionController newDoor() {
     return new AdmissionController(
-        (drafts, _, answer) -> queue.add(new Inside(drafts.size(), nowMillis, answer)),
+        (drafts, askedAtNanos, answer) ->
+            queue.add(new Inside(drafts.size(), askedAtNanos / 1_000_000, answer)),
         memory,
         new Region("lisbon"),
         this::nowNanos);
@@ -256,7 +261,8 @@ final class AdmissionControllerTest {
     var outcomes = new ArrayList<Outcome>();
     door.publish(List.of(FLOOD, QUIET, FLOOD), nowNanos(), outcomes::addAll);
     run(1000, () -> {});
-    assertEquals(List.of(Outcome.Refused.OVERLOADED, STORED, Outcome.Refused.OVERLOADED), outcomes);
+    var stored = assertInstanceOf(Outcome.Stored.class, outcomes.get(1));
+    assertEquals(List.of(Outcome.Refused.OVERLOADED, stored, Outcome.Refused.OVERLOADED), outcomes);
     assertEquals(0, memory.usage().used());
   }
 
@@ -376,7 +382,7 @@ final class AdmissionControllerTest {
         List.of(draft),
         nowNanos(),
         outcomes ->
-            (outcomes.contains(STORED) ? answers.stored : answers.refused)
+            (outcomes.getFirst() instanceof Outcome.Stored ? answers.stored : answers.refused)
                 .add(nowMillis - askedMillis));
   }
 
@@ -386,11 +392,12 @@ final class AdmissionControllerTest {
       for (int left = capacity; left > 0 && !queue.isEmpty(); ) {
         var next = queue.remove();
         left -= next.events;
-        onTheWayBack.add(new Inside(next.events, nowMillis + roundTripMillis, next.answer));
+        Outcome stored = STORED.queuedFor((int) (nowMillis - next.askedAtMillis));
+        Runnable answer = () -> next.answer.accept(Collections.nCopies(next.events, stored));
+        onTheWayBack.add(new Answered(nowMillis + roundTripMillis, answer));
       }
       while (!onTheWayBack.isEmpty() && onTheWayBack.element().atMillis <= nowMillis) {
-        var done = onTheWayBack.remove();
-        done.answer.accept(Collections.nCopies(done.events, STORED));
+        onTheWayBack.remove().answer.run();
       }
       door.turn(nowNanos());
     }

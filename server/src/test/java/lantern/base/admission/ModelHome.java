@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
@@ -18,7 +19,8 @@ import lantern.base.topic.Topic;
  * time. Batches cross one network in turn, and then share the next fsync.
  */
 final class ModelHome {
-  private static final Outcome STORED = new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
+  private static final Outcome.Stored STORED =
+      new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
   private static final int BATCH_BYTES_OF_ALL_LANES = 8 << 20;
 
   /** What became of the publishes that were first sent in one stretch of time. */
@@ -43,6 +45,12 @@ final class ModelHome {
   final Draft draft;
   double syncMillis;
 
+  /** A commit waits up to this much longer for followers, though the leader's disk is quick. */
+  double followerMillis;
+
+  /** As a leader of 0.7.0 does not. */
+  boolean reportsQueues = true;
+
   /** How often a client sends a publish that is refused, a second apart. */
   int tries = 1;
 
@@ -56,6 +64,7 @@ final class ModelHome {
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Lane> lanes = new ArrayList<>();
   private final List<AdmissionController> doors = new ArrayList<>();
+  private final QueueGauge gauge = new QueueGauge();
   private final Draft quietDraft;
   private final int oneWayMillis;
   private final double capacity;
@@ -82,7 +91,7 @@ final class ModelHome {
     for (int i = 0; i < doorCount; i++) {
       doors.add(
           new AdmissionController(
-              (_, _, answer) -> store(answer),
+              (_, askedAtNanos, answer) -> store(askedAtNanos, answer),
               new InFlight(32 << 20),
               new Region("lisbon"),
               () -> nowNanos));
@@ -129,7 +138,7 @@ final class ModelHome {
     Consumer<List<Outcome>> answer =
         outcomes -> {
           long millis = (nowNanos - askedAtNanos) / 1_000_000;
-          if (outcomes.contains(STORED)) {
+          if (outcomes.getFirst() instanceof Outcome.Stored) {
             began.storedMillis.add(millis);
             return;
           }
@@ -146,14 +155,21 @@ final class ModelHome {
     }
   }
 
-  private void store(Consumer<List<Outcome>> answer) {
+  private void store(long askedAtNanos, Consumer<List<Outcome>> answer) {
     var lane = lanes.get(random.nextInt(lanes.size()));
     after(
         oneWayMillis,
         () -> {
-          lane.waiting.add(() -> after(oneWayMillis, () -> answer.accept(List.of(STORED))));
+          lane.waiting.add(() -> answer(askedAtNanos, answer));
           commit(lane);
         });
+  }
+
+  private void answer(long askedAtNanos, Consumer<List<Outcome>> answer) {
+    int queuedMillis = gauge.queuedMillis(nowNanos - askedAtNanos - oneWayMillis * 1_000_000L);
+    after(
+        oneWayMillis,
+        () -> answer.accept(List.of(reportsQueues ? STORED.queuedFor(queuedMillis) : STORED)));
   }
 
   private void commitNoOps() {
@@ -170,18 +186,29 @@ final class ModelHome {
     var batch = new ArrayList<Runnable>();
     int most = BATCH_BYTES_OF_ALL_LANES / lanes.size() / draft.sizeBytes();
     while (batch.size() < most && !lane.waiting.isEmpty()) batch.add(lane.waiting.remove());
-    Runnable committed =
-        () -> {
+    long takenAtNanos = nowNanos;
+    long bytes = (long) batch.size() * draft.sizeBytes();
+    long loadBytes = gauge.noteWritten(bytes);
+    networkFreeAtNanos =
+        Math.max(networkFreeAtNanos, nowNanos) + (long) (batch.size() * 1e9 / capacity);
+    long sentAtNanos = networkFreeAtNanos;
+    LongConsumer committed =
+        syncNanos -> {
+          gauge.noteSettled(bytes);
+          gauge.noteCommit(nowNanos - takenAtNanos, syncNanos, loadBytes);
           batch.forEach(Runnable::run);
           lane.isCommitting = false;
           commit(lane);
         };
-    networkFreeAtNanos =
-        Math.max(networkFreeAtNanos, nowNanos) + (long) (batch.size() * 1e9 / capacity);
     after(
         (networkFreeAtNanos - nowNanos) / 1e6,
         () -> {
-          unsynced.add(committed);
+          unsynced.add(
+              () -> {
+                long syncNanos = nowNanos - sentAtNanos;
+                if (followerMillis == 0) committed.accept(syncNanos);
+                else after(random.nextDouble(followerMillis), () -> committed.accept(syncNanos));
+              });
           sync();
         });
   }

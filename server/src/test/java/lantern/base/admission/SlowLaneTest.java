@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 /** One door of a full region of 40. Three requests in ten have an event for the slow lane. */
 final class SlowLaneTest {
   private static final Topic TOPIC = Topic.parse("lisbon/acme/plan").orElseThrow();
-  private static final Outcome STORED = new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
+  private static final Outcome.Stored STORED =
+      new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
 
   private record Due(long atMillis, Runnable answer) {}
 
@@ -44,7 +45,8 @@ final class SlowLaneTest {
   private void take(Consumer<List<Outcome>> answer) {
     letIn++;
     boolean isSlow = nowMillis > 5000 && random.nextInt(10) < 3;
-    var outcome = isSlow && random.nextBoolean() ? Outcome.Refused.OVERLOADED : STORED;
+    var stored = STORED.queuedFor(isSlow ? 2750 : 0);
+    Outcome outcome = isSlow && random.nextBoolean() ? Outcome.Refused.OVERLOADED : stored;
     long tookMillis = isSlow ? 2900 : random.nextInt(50, 250);
     due.add(new Due(nowMillis + tookMillis, () -> answer.accept(List.of(outcome))));
   }

@@ -3,7 +3,6 @@ package lantern.base.admission;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Doors whose window is smaller or larger than the home calls for. */
@@ -41,7 +40,6 @@ final class SlowWindowTest {
   }
 
   @Test
-  @KnownBug("many-doors-let-a-queue-grow")
   void fortyDoorsKeepAnswersUnderASecondInALongFlood() {
     var home = new ModelHome(2, 0, 8, 40, CAPACITY);
     home.run(3 * CAPACITY, 60);
@@ -52,7 +50,6 @@ final class SlowWindowTest {
   }
 
   @Test
-  @KnownBug("flood-slows-a-quiet-project")
   void aQuietProjectWaitsUnderTwiceAsLongBesideAFlood() {
     var home = new ModelHome(20, 0, 8, 40, 4 * CAPACITY);
     home.quietPerSecond = 50;
@@ -65,6 +62,19 @@ final class SlowWindowTest {
 
     long millis = home.quiet.medianMillis();
     assertTrue(millis < 2 * calmMillis, millis + " ms, against " + calmMillis + " when calm");
+  }
+
+  @Test
+  void leadersThatReportNothingGetAFixedWindow() {
+    var home = new ModelHome(20, 0, 8, 3, CAPACITY);
+    home.reportsQueues = false;
+    assertEquals(0, home.run(0.8 * CAPACITY, 10).refused);
+    home.run(3 * CAPACITY, 30);
+
+    var flood = home.run(3 * CAPACITY, 10);
+
+    assertTrue(flood.storedMillis.size() > 0.8 * 10 * CAPACITY, flood.storedMillis.size() + "");
+    assertTrue(flood.medianMillis() < 600, flood.medianMillis() + " ms");
   }
 
   @Test

@@ -23,16 +23,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A backend sends 100 arrays of small projects a second, and one project floods with 500. */
 final class SmallProjectsTest {
   private static final int ARRAY = 8;
-  private static final List<Outcome> STORED =
-      Collections.nCopies(ARRAY, new Outcome.Stored(new Cursor(new Epoch(1), 1), false));
+  private static final Outcome.Stored STORED =
+      new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
 
-  private final ArrayDeque<Consumer<List<Outcome>>> queue = new ArrayDeque<>();
+  private record Inside(long askedAtNanos, Consumer<List<Outcome>> answer) {}
+
+  private final ArrayDeque<Inside> queue = new ArrayDeque<>();
   private long nowNanos;
   private int smallRefused;
   private int floodStored;
   private final AdmissionController door =
       new AdmissionController(
-          (_, _, answer) -> queue.add(answer),
+          (_, askedAtNanos, answer) -> queue.add(new Inside(askedAtNanos, answer)),
           new InFlight(32 << 20),
           new Region("lisbon"),
           () -> nowNanos);
@@ -43,17 +45,17 @@ final class SmallProjectsTest {
     var random = new SplittableRandom(1);
     var small = array(i -> "p" + i);
     var flood = array(_ -> "flood");
-    var batch = new ArrayList<Consumer<List<Outcome>>>();
+    var batch = new ArrayList<Inside>();
     long commitAtMillis = 0;
     for (long millis = 0; millis < 30_000; millis++) {
       nowNanos = MILLISECONDS.toNanos(millis);
       if (random.nextInt(10) == 0)
-        door.publish(small, nowNanos, it -> smallRefused += it.equals(STORED) ? 0 : 1);
+        door.publish(small, nowNanos, it -> smallRefused += isStored(it) ? 0 : 1);
       if (millis > 5000 && random.nextBoolean())
-        door.publish(flood, nowNanos, it -> floodStored += it.equals(STORED) ? 1 : 0);
+        door.publish(flood, nowNanos, it -> floodStored += isStored(it) ? 1 : 0);
       if (millis == 7000) smallRefused = 0;
       if (millis == commitAtMillis) {
-        batch.forEach(it -> it.accept(STORED));
+        batch.forEach(it -> answer(it, commitMillis));
         batch.clear();
         int takesMillis = random.nextInt(commitMillis / 2, 3 * commitMillis / 2);
         commitAtMillis += takesMillis;
@@ -64,6 +66,16 @@ final class SmallProjectsTest {
     }
     assertEquals(0, smallRefused);
     assertTrue(floodStored > 25 * (capacity - 100) / 4, "the flood stored " + floodStored);
+  }
+
+  private void answer(Inside request, int commitMillis) {
+    long ageMillis = (nowNanos - request.askedAtNanos) / 1_000_000;
+    Outcome stored = STORED.queuedFor((int) Math.max(0, ageMillis - 2L * commitMillis));
+    request.answer.accept(Collections.nCopies(ARRAY, stored));
+  }
+
+  private static boolean isStored(List<Outcome> outcomes) {
+    return outcomes.stream().allMatch(Outcome.Stored.class::isInstance);
   }
 
   private static List<Draft> array(IntFunction<String> project) {

@@ -374,7 +374,8 @@ class FaintEvidenceTest {
     List.of(reverted, behind).forEach(Machine::start);
     world.runFor(ofSeconds(5));
 
-    assertNotEquals(new Outcome.Stored(acknowledged, false), world.publish(reverted, topic));
+    if (world.publish(reverted, topic) instanceof Outcome.Stored stored && !stored.duplicate())
+      assertNotEquals(acknowledged, stored.cursor());
   }
 
   private void assertEpochEnds(Cursor lost) {

@@ -79,7 +79,8 @@ class PublishTest {
             world.author.draft(topic, null, OptionalLong.of(head + 1)));
 
     var wrong = new Outcome.WrongSeq(head);
-    assertEquals(List.of(wrong, wrong, new Stored(first.cursor(), true)), outcomes.subList(0, 3));
+    assertEquals(List.of(wrong, wrong), outcomes.subList(0, 2));
+    assertEquals(new Stored(first.cursor(), true, 0), outcomes.get(2));
     assertInstanceOf(Stored.class, outcomes.get(3));
     assertEquals(wrong, outcomes.get(4));
     var again = assertInstanceOf(Stored.class, publish(draft(topic, "new")).getFirst());

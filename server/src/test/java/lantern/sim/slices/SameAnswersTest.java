@@ -212,7 +212,7 @@ class SameAnswersTest {
           home,
           List.of(draft),
           outcomes -> {
-            if (outcomes.getFirst() instanceof Outcome.Stored(Cursor cursor, _)) {
+            if (outcomes.getFirst() instanceof Outcome.Stored(Cursor cursor, _, _)) {
               issued.add(new Issued(topic, new Cursor(cursor.epoch(), cursor.seq() - 1)));
             }
           });

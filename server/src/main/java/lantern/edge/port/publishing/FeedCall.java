@@ -40,7 +40,7 @@ record FeedCall(FeedBody body, List<Topic> parts) {
     var json = new JsonWriter().open('{').member("feed", body.feed());
     var cursors = new StringJoiner(",");
     for (int i = 0; i < outcomes.size(); i++) {
-      if (!(outcomes.get(i) instanceof Outcome.Stored(Cursor at, _)))
+      if (!(outcomes.get(i) instanceof Outcome.Stored(Cursor at, _, _)))
         return failure(json, outcomes.get(i));
       cursors.add(at.renamedFor(parts.get(i)).toString());
     }

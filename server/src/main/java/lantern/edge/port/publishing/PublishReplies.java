@@ -116,7 +116,7 @@ public final class PublishReplies {
   /** Returns the status that this outcome has when it stands alone. */
   private int write(JsonWriter json, Topic topic, Outcome outcome) {
     return switch (outcome) {
-      case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
+      case Outcome.Stored(Cursor cursor, boolean duplicate, _) -> {
         json.rawElement(stored(topic, cursor, duplicate));
         if (duplicate) results.add("duplicate", 1);
         yield 200;
