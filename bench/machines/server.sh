@@ -4,6 +4,9 @@
 #   kill       SIGKILL                       slow    three busy loops on each of Lantern's cores
 #   start      start it again                well    end those loops
 #   restart    SIGTERM, and start it again   wipe    empty its data folder
+#                                            starve  leave Lantern 2/5 of its cores, until well
+# Threads of a higher priority win time back from slow. They win none from starve, whose loops are
+# in a scheduling group of their own, as another tenant is. It needs root, and the kernel's autogroups.
 # start=BUILD and restart=BUILD change its build.
 # A line SECONDS outside WHAT is left to whoever owns the network; see offsets.
 
@@ -53,7 +56,7 @@ end_lantern() {
 }
 
 end_loops() {
-  ((${#loops[@]} == 0)) || kill "${loops[@]}"
+  ((${#loops[@]} == 0)) || kill -- "${loops[@]}"
   loops=()
 }
 
@@ -72,6 +75,12 @@ cause() {
         loops+=($!)
       done
       ;;
+    starve)
+      # shellcheck disable=SC2016
+      setsid sh -c 'echo -2 >/proc/self/autogroup || exit
+        for core; do taskset -c "$core" sh -c "while :; do :; done" & done; wait' - "${own_cores[@]}" &
+      loops+=("-$!")
+      ;;
   esac
 }
 
@@ -81,7 +90,7 @@ my_faults() {
   [[ -f $1 ]] || return 0
   while read -ra words; do
     ((${#words[@]} > 0)) || continue
-    [[ ${words[*]} =~ ^[0-9]+\ (kill|wipe|slow|well|outside|(re)?start(=([^ ]+))?)\ . ]] ||
+    [[ ${words[*]} =~ ^[0-9]+\ (kill|wipe|slow|starve|well|outside|(re)?start(=([^ ]+))?)\ . ]] ||
       fail "$1: '${words[*]}' is not SECONDS ACTION ID..."
     [[ -d $kit/builds/${BASH_REMATCH[4]} ]] || fail "$1: the kit has no build ${BASH_REMATCH[4]}"
     [[ ${words[1]} != outside ]] || continue
