@@ -24,10 +24,16 @@ import lantern.lab.bench.report.TextTable;
 /** A run's figures beside what its hosts used. */
 final class MachinesReport {
   private static final double LEAST_THREAD_CORES = 0.005;
+  private static final double ODD = 1.5;
 
   private record Row(String label, ReplicaFigures clients, HostSamples host) {}
 
-  private record LoadRow(Stretch phase, String name, LoadHostFigures figures) {}
+  private record LoadRow(Stretch phase, String name, LoadHostFigures figures) {
+    /** Its name without its number, which leaves its region and role. */
+    String kind() {
+      return name.replaceFirst("[0-9]+$", "");
+    }
+  }
 
   private final GatheredRun run;
   private final PrintWriter out;
@@ -124,6 +130,35 @@ final class MachinesReport {
     out.printf("%nThe load host whose timers ran latest. The totals include it.%n");
     Comparator<LoadRow> byLateness = Comparator.comparingDouble(it -> it.figures().late().p99Ms());
     loadHosts(phases.stream().flatMap(phase -> loadRows(phase).max(byLateness).stream()));
+    oddLoadHosts();
+  }
+
+  /**
+   * A region's load hosts watch the same replicas, so their figures should agree. One whose own
+   * network stalls is late by itself, though its timers are not.
+   */
+  private void oddLoadHosts() {
+    var rows = phases.stream().flatMap(this::oddRows).toList();
+    if (rows.isEmpty()) return;
+    out.printf("%nLoad hosts whose p99 was over %s times their region's median.%n", ODD);
+    new TextTable<>(rows)
+        .text("phase", row -> row.phase().name())
+        .text("load host", LoadRow::name)
+        .number("p99", 0, row -> row.figures().deliveryP99Ms())
+        .number("the median host's", 0, MachinesReport::usualP99Ms)
+        .number("stolen", 2, row -> samples(row).cores(STOLEN))
+        .print(out);
+  }
+
+  private Stream<LoadRow> oddRows(Stretch phase) {
+    return loadRows(phase).filter(row -> row.figures().deliveryP99Ms() > ODD * usualP99Ms(row));
+  }
+
+  private static double usualP99Ms(LoadRow row) {
+    return median(
+        loadRows(row.phase())
+            .filter(other -> other.figures().delivered() > 0 && other.kind().equals(row.kind()))
+            .mapToDouble(other -> other.figures().deliveryP99Ms()));
   }
 
   private void everyLoadHost(Stretch phase) {
