@@ -1,11 +1,13 @@
 package lantern.sim;
 
+import java.util.function.LongSupplier;
 import lantern.replication.health.ProcessorUse;
 
 /** Where work is free, a host has one processor, and uses it only when a scenario says so. */
 public final class CountedUse implements ProcessorUse {
   long turnsNanos;
   long otherThreadsNanos;
+  LongSupplier portNanos = () -> 0;
 
   @Override
   public int processors() {
@@ -14,7 +16,7 @@ public final class CountedUse implements ProcessorUse {
 
   @Override
   public long processNanos() {
-    return turnsNanos + otherThreadsNanos;
+    return turnsNanos + otherThreadsNanos + portNanos.getAsLong();
   }
 
   @Override

@@ -1,9 +1,6 @@
 package lantern.base.peer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import lantern.base.cluster.Region;
-import lantern.base.cluster.Topology;
+import java.util.function.LongSupplier;
 
 /**
  * Lets a stage run at most once in each beat. Waking the next thread costs more than the work that
@@ -13,26 +10,12 @@ import lantern.base.cluster.Topology;
  * process share them, and one stage's output finds the next stage's beat unspent.
  */
 public final class Metronome {
-  private static final long SHORTEST_NANOS = MILLISECONDS.toNanos(5);
-
-  /** For what a publisher waits for, since a publish crosses five such stages in a row. */
-  public static final long HURRIED_NANOS = MILLISECONDS.toNanos(2);
-
-  private final long beatNanos;
+  private final LongSupplier beatNanos;
   private long dueAtNanos = Long.MIN_VALUE;
 
-  private Metronome(long beatNanos) {
+  /** See {@link Tempo}. */
+  Metronome(LongSupplier beatNanos) {
     this.beatNanos = beatNanos;
-  }
-
-  /** A region with columns has a longer beat, since each one there costs packets of slices too. */
-  public static Metronome of(Topology topology, Region region) {
-    return new Metronome(SHORTEST_NANOS * (topology.columns(region).size() > 1 ? 2 : 1));
-  }
-
-  /** For a stage on a commit's path. A small region has few of those, and keeps its beat. */
-  public Metronome hurried() {
-    return new Metronome(beatNanos > SHORTEST_NANOS ? HURRIED_NANOS : beatNanos);
   }
 
   /** The next multiple of a period. Timers that are set by this share their wake-ups. */
@@ -42,7 +25,7 @@ public final class Metronome {
 
   /** When the first beat after this time begins. */
   public long after(long nanos) {
-    return next(beatNanos, nanos);
+    return next(beatNanos.getAsLong(), nanos);
   }
 
   public boolean isDue(long nowNanos) {
@@ -61,6 +44,6 @@ public final class Metronome {
 
   /** By then the stage before this one has had its part of the beat that begins at that time. */
   public long offbeatOf(long startNanos) {
-    return startNanos + beatNanos / 2;
+    return startNanos + beatNanos.getAsLong() / 2;
   }
 }

@@ -8,6 +8,7 @@ import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
 import lantern.base.peer.Metronome;
+import lantern.base.peer.Tempo;
 
 /**
  * Carries publishes from other threads to the core. While several overlap, the core collects them
@@ -41,9 +42,9 @@ public final class PublishInbox implements PublishService {
   /** The core will come by itself at the next beat. */
   private volatile boolean isGathering;
 
-  public PublishInbox(Core core, Metronome beat, Runnable wake) {
+  public PublishInbox(Core core, Tempo tempo, Runnable wake) {
     this.core = core;
-    this.beat = beat.hurried();
+    this.beat = tempo.hurried();
     this.wake = wake;
   }
 

@@ -1,9 +1,10 @@
 package lantern.node.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static lantern.base.peer.Metronome.HURRIED_NANOS;
+import static lantern.base.peer.Tempo.HURRIED_NANOS;
 
 import lantern.base.peer.Metronome;
+import lantern.base.peer.Tempo;
 
 /**
  * When a replica reads its sockets, and which of its turns are whole. A turn costs about the same
@@ -19,6 +20,7 @@ final class Rhythm {
   private static final long FLOOD_NANOS = MILLISECONDS.toNanos(30);
 
   private final Metronome beat;
+  private final Metronome hurried;
   private final boolean isKept;
   private long datagramBytes;
   private long floodUntilNanos = Long.MIN_VALUE;
@@ -28,8 +30,9 @@ final class Rhythm {
   /**
    * @param isKept if not, every turn is whole, and input is read as it comes
    */
-  Rhythm(Metronome beat, boolean isKept) {
-    this.beat = beat;
+  Rhythm(Tempo tempo, boolean isKept) {
+    this.beat = tempo.metronome();
+    this.hurried = tempo.hurried();
     this.isKept = isKept;
   }
 
@@ -72,7 +75,7 @@ final class Rhythm {
   long finish(long commitsDueNanos, long restDueNanos, boolean awaitsAnswers, long nowNanos) {
     if (!isKept) return Math.min(commitsDueNanos, restDueNanos);
     readAtNanos = Math.min(wholeAtNanos, commitsDueNanos);
-    if (awaitsAnswers) readAtNanos = Math.min(readAtNanos, Metronome.next(HURRIED_NANOS, nowNanos));
+    if (awaitsAnswers) readAtNanos = Math.min(readAtNanos, hurried.after(nowNanos));
     long restAtNanos = restDueNanos <= wholeAtNanos ? wholeAtNanos : beat.after(restDueNanos - 1);
     return Math.min(commitsDueNanos, restAtNanos);
   }

@@ -11,7 +11,6 @@ import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.base.config.HeapPlan;
 import lantern.base.config.HeapPlan.Budget;
-import lantern.base.peer.Metronome;
 import lantern.node.net.AddressBook;
 import lantern.node.net.PeerNetwork;
 import lantern.slices.message.Electorate;
@@ -86,7 +85,7 @@ final class GatewayThreads {
               (topology, _, wake) ->
                   new SliceService(
                       source.apply(topology),
-                      Metronome.of(topology, topology.regionOf(self)),
+                      replica.tempo().metronome(),
                       wake,
                       System.nanoTime())));
     }

@@ -23,6 +23,7 @@ import lantern.base.peer.Link;
 import lantern.base.peer.Mesh;
 import lantern.base.peer.Network;
 import lantern.base.peer.Service;
+import lantern.base.peer.Tempo;
 import lantern.base.peer.WireReader;
 import lantern.replication.health.HealthBeat.State;
 
@@ -68,6 +69,7 @@ public final class Health implements Endpoint {
   private final Pauses pauses;
   private final Vitals vitals;
   private final ProcessorWatch processors;
+  private final Tempo tempo;
   private final Absences absences = new Absences();
   private final HostJudge judge;
   private final Shedding shedding;
@@ -121,6 +123,7 @@ public final class Health implements Endpoint {
         new Vitals(
             homeLanes, lanes, topology.columns(topology.regionOf(self)).size() > 1, nowNanos);
     processors = new ProcessorWatch(use, nowNanos);
+    tempo = new Tempo(topology, topology.regionOf(self));
     judge = new HostJudge(nowNanos);
     shedding = new Shedding(nowNanos);
     placement = new Placement(self, neighbours, chokes, nowNanos);
@@ -230,6 +233,10 @@ public final class Health implements Endpoint {
   /** Why this replica should leave its duties to a neighbour. None if no neighbour would do. */
   public Stall sickness() {
     return shownSickness;
+  }
+
+  public Tempo tempo() {
+    return tempo;
   }
 
   /** The share of the time, lately, for which its host has kept it from a processor. */
@@ -365,7 +372,10 @@ public final class Health implements Endpoint {
     listen(nowNanos);
     vitals.tick(nowNanos);
     processors.tick(tickAtNanos, nowNanos);
-    if (isBeat) processors.measure(nowNanos);
+    if (isBeat) {
+      processors.measure(nowNanos);
+      tempo.noteSpent(processors.spentShare());
+    }
     if (isBeat || !vitals.isCalm()) judge(nowNanos);
     for (var id : neighbours.ids()) speak(id, isBeat, nowNanos);
     tickAtNanos = nextMultiple(TICK_NANOS, nowNanos);

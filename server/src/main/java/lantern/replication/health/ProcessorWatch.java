@@ -87,6 +87,11 @@ final class ProcessorWatch {
     measuredAtNanos = nowNanos;
   }
 
+  /** The share of its processors' time that it has lately used, or had withheld. */
+  double spentShare() {
+    return (used.nanos() / use.processors() + withheld.nanos()) / SECOND_NANOS;
+  }
+
   Allotment allotment() {
     long leftNanos = use.processors() * SECONDS.toNanos(1) - used.nanos();
     boolean isStarved = withheld.nanos() > Allotment.STARVED_NANOS;

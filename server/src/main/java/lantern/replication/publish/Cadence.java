@@ -61,8 +61,12 @@ final class Cadence {
     hasFirst |= events > 0;
   }
 
-  /** Batches that are begun in one turn count as one. */
-  void noteBatch(long nowNanos) {
+  /**
+   * Batches that are begun in one turn count as one.
+   *
+   * @param stretch see {@link lantern.base.peer.Tempo#stretch}
+   */
+  void noteBatch(int stretch, long nowNanos) {
     long sinceNanos = nowNanos - wroteAtNanos;
     if (sinceNanos > 0) {
       double weight = Math.min(1, sinceNanos / AVERAGED_OVER_NANOS);
@@ -72,6 +76,6 @@ final class Cadence {
     hasFirst = false;
     wroteAtNanos = nowNanos;
     long gapNanos = (long) (GAP_AT_ONE_EVENT_NANOS * Math.sqrt(laterEventsPerSecond));
-    dueAtNanos = nowNanos + Math.clamp(gapNanos, shortestNanos, longestNanos);
+    dueAtNanos = nowNanos + Math.max(shortestNanos, stretch * Math.min(gapNanos, longestNanos));
   }
 }

@@ -61,8 +61,12 @@ final class Sequencers {
     sequencers.forEach(sequencer -> sequencer.settle(nowNanos));
   }
 
-  /** Writes what is due, and returns the latest time for the next turn. */
-  long turn(boolean isHomeLost, long nowNanos) {
+  /**
+   * Writes what is due, and returns the latest time for the next turn.
+   *
+   * @param stretch of the gap to the next batch
+   */
+  long turn(boolean isHomeLost, int stretch, long nowNanos) {
     cadence.noteArrivals(newEvents);
     newEvents = 0;
     boolean due = nowNanos >= cadence.dueAtNanos();
@@ -86,7 +90,7 @@ final class Sequencers {
         if (due || sequencer.hasFullBatch()) {
           sequencer.prepare(unapplied, appender, nowNanos);
           appender.expectBatch();
-          cadence.noteBatch(nowNanos);
+          cadence.noteBatch(stretch, nowNanos);
           gauge.setGap(cadence.dueAtNanos() - nowNanos);
         } else {
           if (soon) appender.expectBatch();

@@ -32,6 +32,7 @@ import lantern.base.peer.Link;
 import lantern.base.peer.Metronome;
 import lantern.base.peer.Network;
 import lantern.base.peer.TaskQueue;
+import lantern.base.peer.Tempo;
 import lantern.base.peer.WireReader;
 import lantern.base.seal.SealDesk;
 import lantern.base.serve.KnownHead;
@@ -180,7 +181,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
         () -> Share.all(consumer, topology, region, topology.lanesKeptIn(region)),
         () -> topology.replicas(region),
         census,
-        Metronome.of(topology, region),
+        new Tempo(topology, region).metronome(),
         nowNanos);
   }
 
@@ -202,7 +203,7 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
                 topology.lanesKeptIn(region).stream().filter(isTaken).toList()),
         () -> topology.neighbours(self),
         () -> Census.NONE,
-        Metronome.of(topology, region),
+        new Tempo(topology, region).metronome(),
         nowNanos);
   }
 

@@ -14,7 +14,7 @@ import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
-import lantern.base.peer.Metronome;
+import lantern.base.peer.Tempo;
 import lantern.base.topic.Topic;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +30,7 @@ class PublishInboxTest {
   private int wakes;
   private final PublishInbox inbox =
       new PublishInbox(
-          (_, _, answer, _) -> taken.add(answer), Metronome.of(TOPOLOGY, HOME), () -> wakes++);
+          (_, _, answer, _) -> taken.add(answer), new Tempo(TOPOLOGY, HOME), () -> wakes++);
 
   @Test
   void aClientThatAwaitsEachAnswerNeverWaitsForABeat() {

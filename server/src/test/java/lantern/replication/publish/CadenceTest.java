@@ -16,7 +16,7 @@ class CadenceTest {
       cadence.noteArrivals(1000);
       cadence.noteArrivals(0);
       nowNanos = cadence.dueAtNanos();
-      cadence.noteBatch(nowNanos);
+      cadence.noteBatch(1, nowNanos);
     }
     assertEquals(3 * MILLI, cadence.dueAtNanos() - nowNanos);
   }
@@ -29,12 +29,23 @@ class CadenceTest {
   }
 
   @Test
+  void aLeaderThatIsShortOfTimeDoublesOnlyTheGapThatLoadHasMade() {
+    var cadence = new Cadence(40, nowNanos);
+    gapAfterASecondOf(10, cadence);
+    cadence.noteBatch(2, nowNanos);
+    assertEquals(48 * MILLI, cadence.dueAtNanos() - nowNanos);
+    nowNanos += 300 * MILLI;
+    cadence.noteBatch(2, nowNanos);
+    assertEquals(12 * MILLI, cadence.dueAtNanos() - nowNanos);
+  }
+
+  @Test
   void theGapShrinksAgainAfterOneQuietSpell() {
     var cadence = new Cadence(40, nowNanos);
     gapAfterASecondOf(10, cadence);
     nowNanos += 300 * MILLI;
     cadence.noteArrivals(1);
-    cadence.noteBatch(nowNanos);
+    cadence.noteBatch(1, nowNanos);
     assertEquals(12 * MILLI, cadence.dueAtNanos() - nowNanos);
   }
 
@@ -43,7 +54,7 @@ class CadenceTest {
     for (long endNanos = nowNanos + 1000 * MILLI; ; nowNanos += MILLI) {
       cadence.noteArrivals(eventsPerTurn);
       if (nowNanos < cadence.dueAtNanos()) continue;
-      cadence.noteBatch(nowNanos);
+      cadence.noteBatch(1, nowNanos);
       if (nowNanos >= endNanos) return cadence.dueAtNanos() - nowNanos;
     }
   }

@@ -49,6 +49,17 @@ class RhythmTest {
   }
 
   @Test
+  void aRegionThatIsShortOfTimeReadsOnceInTenMillisUntilItHasTimeAgain() {
+    world.in(0).forEach(it -> it.beBusyInSpells(ofSeconds(4)));
+    world.runFor(ofSeconds(2));
+    int reads = readsInTwoSeconds(0);
+    assertTrue(reads > 100 && reads <= 300, reads + " reads");
+    world.runFor(ofSeconds(1));
+    reads = readsInTwoSeconds(0);
+    assertTrue(reads > 400, reads + " reads");
+  }
+
+  @Test
   void slicesWaitInTheSocketsUntilTheBeatAndNoLonger() {
     var taker = follower();
     world.view(world.topics, List.of(taker));

@@ -24,8 +24,8 @@ import lantern.base.cluster.Voters;
 import lantern.base.log.Testimony;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
-import lantern.base.peer.Metronome;
 import lantern.base.peer.Pipe;
+import lantern.base.peer.Tempo;
 import lantern.base.seal.SealDesk;
 import lantern.base.serve.ServedTopics;
 import lantern.base.topic.Cursor;
@@ -203,7 +203,8 @@ public final class GatewayRig {
               (_, testimony) -> testimonies.add(testimony),
               new SealDesk(topology.regions()),
               new UndatedTokens());
-      this.service = new SliceService(source, Metronome.of(topology, HOME), () -> {}, nowNanos);
+      this.service =
+          new SliceService(source, new Tempo(topology, HOME).metronome(), () -> {}, nowNanos);
     }
 
     void kill() {
