@@ -1,6 +1,6 @@
 // What support staff are told when a replica does not know the whole story.
 
-import { deepEqual, equal, match, notEqual } from 'node:assert/strict';
+import { deepEqual, equal, match, notEqual, ok } from 'node:assert/strict';
 import { join } from 'node:path';
 import { type TestContext, test } from 'node:test';
 import type { Page } from 'playwright-core';
@@ -82,6 +82,34 @@ test('a lookup of a topic says that its home is cut off', async (t) => {
   const page = await open(`#support?topic=${topic}`);
 
   match(await eventsOn(page), /the latest is #1|cut off/);
+});
+
+test('Support and Usage say whose answer they lack, while a region is out of reach', async (t) => {
+  const { cluster, sydney, alice, ask, store, open } = await start(t);
+  const viewer = new RawSocket(t, sydney.client, alice, { type: 'subscribe', topic });
+  await until('she has subscribed', () => viewer.all('subscribed').length);
+  await store('one');
+  await until('she has the event', () => viewer.all('event').length);
+  await until('Lisbon has it', async () => (await ask(`topic?topic=${topic}`)).events?.length);
+  // A cut leaves the admin ports alone. With the pause, Lisbon hears nothing at all from Sydney.
+  await cluster.control('cut', 'sydney');
+  await cluster.control('pause', sydney.id);
+
+  const support = await open(`#support?user=alice&topic=${topic}`);
+  const usage = await open('#usage');
+
+  match(await eventsOn(support), /unknown\s.*A process that did not answer may have sent it/s);
+  await usage.getByText('This lacks the answer of').first().waitFor();
+  const { unanswered } = await ask('cluster/usage');
+  ok(unanswered.some(({ process }: { process: string }) => process === sydney.id));
+
+  await cluster.control('resume', sydney.id);
+  await cluster.control('heal');
+  await until('both answer', async () => (await ask('cluster/usage')).unanswered?.length === 0);
+  await until('Support knows that it was sent', async () => {
+    const again = await open(`#support?user=alice&topic=${topic}`);
+    return (await again.getByRole('row', { name: /^#1 / }).locator('.pill').innerText()) === 'sent';
+  });
 });
 
 test("a viewer's `behind` counts no reset's jump, and is unknown during a cut", async (t) => {
