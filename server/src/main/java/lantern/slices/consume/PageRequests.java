@@ -33,6 +33,7 @@ final class PageRequests {
   private final Map<String, Integer> readsByProject = new HashMap<>();
   private final Map<Topic, Integer> readsByTopic = new HashMap<>();
   private long urgentBytes;
+  private int laterPages;
   private long lastId;
 
   /** Its head must be kept until the page has come, since the page is judged by that. */
@@ -40,7 +41,13 @@ final class PageRequests {
     return readsByTopic.containsKey(topic);
   }
 
+  /** Whether some replay waits for a page that is not its first. */
+  boolean hasLongReplay() {
+    return laterPages > 0;
+  }
+
   void add(Read read, Consumer<Page> answer) {
+    if (read.underWay()) laterPages++;
     boolean isQuiet =
         readsByProject.merge(read.topic().project(), 1, Integer::sum) <= QUIET_PROJECT_READS;
     boolean isUrgent = isQuiet && !read.underWay() && urgentBytes < MAX_URGENT_BYTES;
@@ -105,6 +112,7 @@ final class PageRequests {
   private void answer(Wanted wanted, Page page) {
     countDown(readsByProject, wanted.read.topic().project());
     countDown(readsByTopic, wanted.read.topic());
+    if (wanted.read.underWay()) laterPages--;
     if (wanted.isUrgent) urgentBytes -= wanted.read.maxBytes();
     wanted.answer.accept(page);
   }

@@ -65,6 +65,9 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(1000);
   private static final long BATCH_NANOS = MILLISECONDS.toNanos(1);
 
+  /** Within this, a long replay that has been given a page asks for the next. */
+  private static final long NEXT_PAGE_NANOS = MILLISECONDS.toNanos(20);
+
   /** Pages that wait longer outlive a collection, and then cost more to keep than to send. */
   private static final int PART_MAX_BYTES = 8 << 20;
 
@@ -106,6 +109,12 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   private @Nullable Contact publisher;
 
   private final Metronome beat;
+
+  /** The port's requests wait until then, so that a storm's share their packets. */
+  private long askAtNanos = Long.MIN_VALUE;
+
+  private long hurryUntilNanos = Long.MIN_VALUE;
+  private boolean isHurried;
   private boolean hasReceived;
   private long tickAtNanos;
   private long sweepAtNanos;
@@ -337,20 +346,20 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
 
   @Override
   public long turn(long nowNanos) {
-    long waitNanos = inbox.drain(nowNanos);
+    boolean asks = isHurried || nowNanos >= askAtNanos;
+    long waitNanos = asks ? inbox.drain(nowNanos) : BATCH_NANOS;
+    if (asks && waitNanos == BATCH_NANOS) askAtNanos = beat.after(nowNanos);
+    noteHurry(nowNanos);
     boolean isTick = nowNanos - tickAtNanos >= 0;
     unpack(isTick, nowNanos);
     if (isTick) tick(nowNanos);
-    for (var item : mirror.takeAdded()) {
-      sourceOf(item.topic).filter.add(item, item.topic.lane(topology));
-    }
+    if (asks) addWatches();
     for (var source : sources) source.ask(nowNanos);
     if (publisher != null && publisher.link.isUp()) forwarder.send(publisher, nowNanos);
     if (!isReady()) forwarder.refuseHeld();
     if (hasReceived) beat.spend(nowNanos);
     hasReceived = false;
-    // What the port asks for meanwhile can share the turn in which the sockets are read.
-    if (waitNanos == BATCH_NANOS && readAtNanos() > nowNanos) waitNanos = readAtNanos() - nowNanos;
+    if (waitNanos == BATCH_NANOS && !isHurried) waitNanos = askAtNanos - nowNanos;
     for (var source : sources) {
       source.flush(nowNanos);
       if (source.hasBacklog()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
@@ -363,10 +372,18 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
    * would otherwise wake this thread and the client port by itself. Ask after each turn.
    */
   public long readAtNanos() {
-    // A gateway's publishes are answered on these links, and a replay asks for one page at a time.
-    if (!consumer.isReplica()) return Long.MIN_VALUE;
-    for (var source : sources) if (source.readsWaiting() > 0) return Long.MIN_VALUE;
-    return beat.dueAtNanos();
+    return isHurried ? Long.MIN_VALUE : beat.dueAtNanos();
+  }
+
+  /**
+   * A gateway's publishes are answered on these links, and a long replay asks for one page at a
+   * time. Neither waits for the beat.
+   */
+  private void noteHurry(long nowNanos) {
+    for (var source : sources) {
+      if (source.pages.hasLongReplay()) hurryUntilNanos = nowNanos + NEXT_PAGE_NANOS;
+    }
+    isHurried = !consumer.isReplica() || nowNanos < hurryUntilNanos;
   }
 
   public UpstreamReport report(long nowNanos) {
@@ -409,6 +426,12 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   private void leaveFenced(Contact replica) {
     replica.link.close();
     hasMetFenced = !consumer.isReplica();
+  }
+
+  private void addWatches() {
+    for (var item : mirror.takeAdded()) {
+      sourceOf(item.topic).filter.add(item, item.topic.lane(topology));
+    }
   }
 
   private void unpack(boolean isTick, long nowNanos) {
