@@ -15,7 +15,10 @@ class RehearsalTest {
 
   private final Scene scene = new Scene();
   private final Delivery stage = newStage();
-  private final Rehearsal rehearsal = new Rehearsal(scene.delivery, () -> stage, 0);
+  private long compilerMillis;
+  private long compilerMillisEachWave;
+  private final Rehearsal rehearsal =
+      new Rehearsal(scene.delivery, () -> stage, () -> compilerMillis, 0);
   private long nowNanos;
   private boolean woken;
 
@@ -56,6 +59,32 @@ class RehearsalTest {
   }
 
   @Test
+  void itWaitsForABusyCompiler() {
+    scene.topics.publish(BOARD, 10);
+    viewers(Rehearsal.CROWD);
+    compilerMillisEachWave = Rehearsal.BUSY_COMPILER_MILLIS;
+    play(false);
+    assertEquals(0, scene.topics.reads());
+    compilerMillisEachWave--;
+    play(false);
+    assertTrue(scene.topics.reads() > 5000);
+  }
+
+  @Test
+  void viewersOfManyTopicsNeedNoMoreReads() {
+    var topics = Stream.of("a", "b", "c", "d", "e", "f").map(it -> Scene.topic("acme/" + it));
+    var six = topics.toArray(Topic[]::new);
+    for (var topic : six) scene.topics.publish(topic, 10);
+    for (var viewer : viewers(Rehearsal.CROWD, six[0])) {
+      for (int i = 1; i < six.length; i++) viewer.session.subscribe(six[i], new Start.Latest());
+      viewer.take();
+    }
+    play(false);
+    int extra = scene.topics.reads() - Rehearsal.READS;
+    assertTrue(extra >= 0 && extra < 6 * Rehearsal.VIEWERS_EACH_WAVE, extra + " more reads");
+  }
+
+  @Test
   void largeEventsEndItEarly() {
     for (int i = 0; i < 10; i++) scene.topics.publish(BOARD, new byte[64 << 10]);
     viewers(Rehearsal.CROWD);
@@ -65,12 +94,17 @@ class RehearsalTest {
   }
 
   private List<Scene.Reader> viewers(int count) {
-    return Stream.generate(() -> scene.following(BOARD)).limit(count).toList();
+    return viewers(count, BOARD);
+  }
+
+  private List<Scene.Reader> viewers(int count, Topic topic) {
+    return Stream.generate(() -> scene.following(topic)).limit(count).toList();
   }
 
   private void play(boolean isBusy) {
     for (int wave = 0; wave <= Rehearsal.WAVES; wave++) {
       nowNanos += Rehearsal.WAVE_NANOS;
+      compilerMillis += compilerMillisEachWave;
       do woken = false;
       while (rehearsal.work(isBusy, nowNanos) || woken);
     }
