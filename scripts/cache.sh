@@ -21,9 +21,13 @@ prepare() (
   mkdir "$work"
   # The cache may be made in an image and used on another processor, so it must hold no machine
   # code. Before 25.0.5 the JDK does not check (JDK-8388703).
-  if ! "$JAVA_HOME/bin/java" "@$1/jvm.options" -Xmx1g -XX:+UseG1GC "-XX:AOTCacheOutput=$work/new.aot" \
+  status=0
+  "$JAVA_HOME/bin/java" "@$1/jvm.options" -Xmx1g -XX:+UseG1GC "-XX:AOTCacheOutput=$work/new.aot" \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
-    "-Dlantern.launcher=$2" -jar "$1/lantern.jar" prepare "$work" >"$work/log" 2>&1 </dev/null; then
+    "-Dlantern.launcher=$2" -jar "$1/lantern.jar" prepare "$work" >"$work/log" 2>&1 </dev/null || status=$?
+  if [[ $status == 4 && -s $work/new.aot ]]; then # PrepareCommand.LOAD_FELL_SHORT
+    echo "lantern: the training's load did not finish, as on a slow host; the cache may help less" >&2
+  elif ((status != 0)); then
     tail -n 20 "$work/log" >&2
     echo "lantern: the training failed; Lantern runs without it, but starts more slowly" >&2
     exit 1

@@ -38,9 +38,13 @@ final class PrepareCommand implements Callable<Void> {
   /** Region a stands in two columns, and one follower passes entries on to the other. */
   private static final Layout AS_IF_LARGE = new Layout(3, Integer.MAX_VALUE, 1, 3, 1);
 
+  /** The exit status if the load failed, as on a very slow host. The cache is still of use. */
+  private static final int LOAD_FELL_SHORT = 4;
+
   private static final String CONFIG =
       """
       cluster: training
+      lanes: 4
       auth: {hmac_secret_file: jwt.key}
       client_tls: {cert: cert.pem, key: key.pem}
       peer_tls: {ca: ca.pem, cert: cert.pem, key: key.pem}
@@ -75,7 +79,7 @@ final class PrepareCommand implements Callable<Void> {
         - {name: return, seconds: 2, stall: true}
         - {name: away, seconds: 2, away: 0.8}
         - {name: return, seconds: 3}
-      settle_s: 30
+      settle_s: 10
       """;
 
   /** An empty folder to work in, which the launcher gives. */
@@ -113,7 +117,7 @@ final class PrepareCommand implements Callable<Void> {
             trust);
     run("status", "--config", config);
     // The cache is written on the way out. Draining first would only take time.
-    Runtime.getRuntime().halt(status);
+    Runtime.getRuntime().halt(status == 0 ? 0 : LOAD_FELL_SHORT);
     return null;
   }
 
@@ -169,7 +173,8 @@ final class PrepareCommand implements Callable<Void> {
     var command = new ArrayList<>(List.of(System.getProperty("lantern.launcher")));
     command.addAll(List.of(arguments));
     var generator = new ProcessBuilder(command).inheritIO();
-    generator.environment().put("JAVA_OPTS", "-Xmx512m"); // The operator's are for replicas.
+    // The operator's options are for replicas. The generator's own compiler would take a core.
+    generator.environment().put("JAVA_OPTS", "-Xmx512m -XX:TieredStopAtLevel=1");
     return generator.start().waitFor();
   }
 
