@@ -43,7 +43,15 @@ So a home's first switch turns on a hidden part, and a leader that finds that of
 | 1 replica, and the reader on a gateway | 22; 1,008; 1,535 ms | 98,900; 101,000; 108,000 |
 | 16 replicas, in two columns | **27.9; 38.4; 45.4 s** | **58,000; 71,600; 67,300** |
 
-The goals were to keep up, and to replay 90,000 a second, in a region with columns. That run missed both, though it gave every event in order. Seventeen cold JVMs shared the 6 cores, and two said that they were starved, so it may say little about feeds. Repeat it with a core for each. A gateway takes its events by the same slices.
+The goals were to keep up, and to replay 90,000 a second, in a region with columns. That run missed both, though it gave every event in order. Seventeen cold JVMs shared the 6 cores, and two said that they were starved.
+
+So we ran `bench/feed 16` three times on a quiet machine of 32 cores, at 8405e460, with 900,000 events each. It used about 11 cores, and met both goals every time. The worst replay had only 3% to spare.
+
+| Live: p50; p99; worst | Three replays, events a second |
+|---|---|
+| 33; 57; 97 ms | 104,800; 103,200; 108,100 |
+| 31; 58; 88 ms | 93,100; 100,500; 99,100 |
+| 34; 58; 98 ms | 108,000; 115,100; 119,500 |
 
 We did not profile a replay, so we do not know whether the reader or the replica sets that rate. Each event is a posting, a checksum and a zstd frame of its own, and the reader parses it twice and joins eight cursors. An event takes 7 µs, and we guess that those steps need 2 or 3.
 
