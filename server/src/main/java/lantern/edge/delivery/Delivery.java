@@ -163,6 +163,11 @@ public final class Delivery {
     return lines.isLate();
   }
 
+  /** How long the next session with live events has waited for its turn. */
+  public long liveWaitNanos() {
+    return lines.liveWaitNanos();
+  }
+
   /** How many turns sessions with only live events have had since the last call. */
   public long takeLiveTurns() {
     return lines.takeLiveTurns();

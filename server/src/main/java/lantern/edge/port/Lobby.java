@@ -22,6 +22,9 @@ final class Lobby<T> {
   /** However busy the thread is, some sockets start this often. */
   private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(100);
 
+  /** For each such time that live events wait, half as many sockets start between their turns. */
+  private static final long LIVE_WAIT_STEP_NANOS = MILLISECONDS.toNanos(150);
+
   /** The longest that a client waits before it dials again. */
   private static final long REDIAL_NANOS = MILLISECONDS.toNanos(500);
 
@@ -50,10 +53,11 @@ final class Lobby<T> {
   /** Viewers that could not be sent away. They start before the rest. */
   private final ArrayDeque<T> spared = new ArrayDeque<>();
 
-  private final int startsAtATime;
+  private final int mostAtATime;
   private final Predicate<T> tryStart;
   private final Predicate<T> trySendAway;
   private OptionalLong elsewhereNanos = OptionalLong.empty();
+  private int startsAtATime;
   private long startedNanos;
   private long paceSinceNanos;
   private long started;
@@ -65,6 +69,7 @@ final class Lobby<T> {
    * @param trySendAway false if that client would not dial again
    */
   Lobby(int startsAtATime, Predicate<T> tryStart, Predicate<T> trySendAway, long nowNanos) {
+    this.mostAtATime = startsAtATime;
     this.startsAtATime = startsAtATime;
     this.tryStart = tryStart;
     this.trySendAway = trySendAway;
@@ -89,6 +94,12 @@ final class Lobby<T> {
     this.elsewhereNanos = elsewhereNanos;
   }
 
+  /** Takes how long the clients that stayed are waiting for their live events. */
+  void giveWay(long liveWaitNanos) {
+    long halvings = Math.min(2, liveWaitNanos / LIVE_WAIT_STEP_NANOS);
+    startsAtATime = Math.max(1, mostAtATime >> halvings);
+  }
+
   /**
    * How long it would take to start all who wait, at the pace of the last second or two. Those sent
    * away in that time count too, or full replicas would each take the other for one with room.
@@ -105,9 +116,10 @@ final class Lobby<T> {
   void work(boolean isBehind, long nowNanos) {
     if (isBehind && nowNanos - startedNanos < LONGEST_GAP_NANOS) return;
     startedNanos = nowNanos;
-    for (int turn = 0; turn < startsAtATime && !isEmpty(); ) {
+    int turns = isBehind ? mostAtATime : startsAtATime;
+    for (int turn = 0; turn < turns && !isEmpty(); ) {
       var line = spared.isEmpty() ? viewers : spared;
-      boolean isViewersTurn = others.isEmpty() || (turn % 2 == 1 && !line.isEmpty());
+      boolean isViewersTurn = others.isEmpty() || (started % 2 == 1 && !line.isEmpty());
       if (!tryStart.test(isViewersTurn ? line.removeFirst() : takeOther())) continue;
       turn++;
       started++;

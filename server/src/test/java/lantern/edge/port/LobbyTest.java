@@ -128,6 +128,18 @@ class LobbyTest {
     assertEquals(List.of("viewer", "firefox"), started);
   }
 
+  @Test
+  void fewerStartWhileLiveEventsWaitAndBothLinesStillMove() {
+    arrive("viewer", 10);
+    arrive("publisher", 10);
+    lobby.giveWay(MILLISECONDS.toNanos(400));
+    work(2, false);
+    assertEquals(List.of("publisher0", "viewer0"), started);
+    lobby.giveWay(0);
+    work(1, false);
+    assertEquals(4, started.size());
+  }
+
   private void arrive(String kind, int count) {
     for (int i = 0; i < count; i++) lobby.add(kind + i, kind.equals("viewer"), nowNanos);
   }

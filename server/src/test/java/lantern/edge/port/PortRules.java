@@ -31,6 +31,10 @@ public final class PortRules {
       lobby.compareWith(elsewhereNanos);
     }
 
+    public void giveWay(long liveWaitNanos) {
+      lobby.giveWay(liveWaitNanos);
+    }
+
     public long waitNanos(long nowNanos) {
       return lobby.waitNanos(nowNanos);
     }

@@ -108,6 +108,7 @@ final class PaidShard {
     }
     isWoken = false;
     boolean hasMore = delivery.work(nowNanos());
+    lobby.giveWay(delivery.liveWaitNanos());
     boolean haveSomeToStart = lobby.work(loop.isBehind() || delivery.isLate(), nowNanos());
     if (delivery.isLate()) wake();
     // Other threads may wake it while it pays. It then goes on without a look at its sockets.

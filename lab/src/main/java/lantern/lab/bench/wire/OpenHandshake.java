@@ -40,6 +40,7 @@ final class OpenHandshake extends Splitter {
                   + "ff01000100" // renegotiation_info
                   + "000a000c000a11ec001d001700180019" // supported_groups
                   + "000b00020100" // ec_point_formats
+                  + "0010000b000908687474702f312e31" // only HTTP/1.1, as for a WebSocket
                   + "00230000" // session_ticket
                   + "000d00140012040308040401050308050501080606010201" // signature_algorithms
                   + "002d00020101" // psk_key_exchange_modes, so that the server makes tickets
