@@ -186,6 +186,10 @@ public final class Delivery {
     return nowNanos;
   }
 
+  boolean isAtRisk() {
+    return lines.isAtRisk();
+  }
+
   long lateByNanos() {
     return lines.lateByNanos();
   }

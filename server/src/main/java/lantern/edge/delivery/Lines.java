@@ -28,6 +28,12 @@ final class Lines {
   /** Half of the time by which a page lets its heartbeat be late. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** A line this long may have grown past a page's patience by the end of its next round. */
+  private static final long AT_RISK_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A starved thread's line comes and goes, so it is taken to be at risk for this long. */
+  private static final long RISK_LASTS_NANOS = MILLISECONDS.toNanos(5000);
+
   /** The way into the live line while writes are dear. */
   final Linger linger = new Linger();
 
@@ -44,6 +50,8 @@ final class Lines {
   private @Nullable Session served;
   private long liveTurns;
   private long liveWaitNanos;
+  private boolean isAtRisk;
+  private long riskSeenNanos;
 
   Lines(Counts counts, Runnable wake) {
     this.counts = counts;
@@ -70,6 +78,9 @@ final class Lines {
     linger.release(live, LIVE_TURNS, nowNanos);
     serveLive(nowNanos);
     liveWaitNanos = live.isEmpty() ? 0 : nowNanos - live.getFirst().liveSinceNanos;
+    if (liveWaitNanos > AT_RISK_NANOS) riskSeenNanos = nowNanos;
+    isAtRisk =
+        liveWaitNanos > AT_RISK_NANOS || (isAtRisk && nowNanos - riskSeenNanos < RISK_LASTS_NANOS);
     serveOverdue(nowNanos);
     int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
     long untilBytes = counts.deliveredBytes() + OTHER_BYTES;
@@ -93,6 +104,11 @@ final class Lines {
 
   boolean isLate() {
     return liveWaitNanos > LATE_NANOS;
+  }
+
+  /** Whether a session's next turn may come too late for its heartbeat. */
+  boolean isAtRisk() {
+    return isAtRisk;
   }
 
   /** Sessions that linger do not count. */

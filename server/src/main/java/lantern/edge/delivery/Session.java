@@ -27,6 +27,9 @@ public final class Session extends Bag.Member {
   /** Reviews come every half second, so a ping goes at the one that is nearest to its time. */
   private static final long PING_EARLY_MILLIS = 450;
 
+  /** How much longer than usual a late thread asks its clients to wait for their next frame. */
+  public static final int PATIENCE_MILLIS = 8000;
+
   private static final long NOT_QUIET = -1;
 
   /** Whether frames can leave. */
@@ -83,6 +86,7 @@ public final class Session extends Bag.Member {
   private String project = "";
 
   private long lastSentNanos;
+  private boolean asksForPatience;
   private int heartbeatSeconds = MAX_HEARTBEAT_SECONDS;
   private Flow flow = Flow.OPEN;
 
@@ -192,6 +196,11 @@ public final class Session extends Bag.Member {
   /** Requests not yet taken up. The caller bounds them, by reading no more from the client. */
   public int waitingRequests() {
     return requests.sizeWithThoseAside();
+  }
+
+  /** If so, the outlet must end its write by asking for {@link #PATIENCE_MILLIS}. */
+  public boolean asksForPatience() {
+    return asksForPatience;
   }
 
   /** Where it stands on that topic, or on all. */
@@ -417,6 +426,8 @@ public final class Session extends Bag.Member {
   }
 
   void flush() {
+    if (asksForPatience != delivery.isAtRisk() && !outlet.isEmpty())
+      asksForPatience = delivery.isAtRisk();
     if (outlet.flush() || flow == Flow.CLOSED) {
       if (mayHaveErrands) paging.noteKeepingUp();
       return;
@@ -513,10 +524,10 @@ public final class Session extends Bag.Member {
         >= MILLISECONDS.toNanos(heartbeatSeconds * 1000L - PING_EARLY_MILLIS);
   }
 
-  /** Lantern's clients leave after a silence of twice their heartbeat. */
+  /** Lantern's clients leave after a silence of twice their heartbeat, and any patience. */
   boolean isAboutToGiveUp(long nowNanos) {
-    return nowNanos - lastSentNanos
-        >= MILLISECONDS.toNanos(heartbeatSeconds * 2000L - PING_EARLY_MILLIS);
+    long silenceMillis = heartbeatSeconds * 2000L + (asksForPatience ? PATIENCE_MILLIS : 0);
+    return nowNanos - lastSentNanos >= MILLISECONDS.toNanos(silenceMillis - PING_EARLY_MILLIS);
   }
 
   void askForTurn() {

@@ -30,6 +30,8 @@ abstract class Subscriber extends Client implements Outlet {
   /** An event that takes a second or more on the slowest links in use. */
   private static final int LARGE_EVENT_BYTES = 8 * 1024;
 
+  private static final FrameJson PLEASE_WAIT = FrameJson.askingToWait(Session.PATIENCE_MILLIS);
+
   private boolean watchesSilence;
   private boolean isMovable;
   private long maxTopics = TokenLimits.UNLIMITED;
@@ -232,6 +234,8 @@ abstract class Subscriber extends Client implements Outlet {
 
   @Override
   public boolean flush() {
+    if (watchesSilence && session != null && session.asksForPatience() && !wire.isEmpty())
+      put(PLEASE_WAIT);
     return wire.flushSoon();
   }
 

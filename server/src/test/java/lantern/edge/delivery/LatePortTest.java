@@ -152,26 +152,66 @@ class LatePortTest {
   }
 
   @Test
+  void aRoundOfSixSecondsCostsNoViewerWhoWasAskedToWait() {
+    assertEquals(4 * VIEWERS, viewersWhoStay(4, true));
+  }
+
+  @Test
   void whenARoundWouldOutlastTheirPatienceOnlyTheSurplusGivesUp() {
+    int fitInTime = 35 * 128;
+    long stayed = viewersWhoStay(4, false);
+    assertTrue(stayed > fitInTime * 3 / 4, stayed + " stayed, when the lateness was sudden");
+
+    fitInTime += Session.PATIENCE_MILLIS / 100 * 128;
+    stayed = viewersWhoStay(12, true);
+    assertTrue(stayed > fitInTime * 3 / 4, stayed + " stayed, when asked to wait");
+  }
+
+  @Test
+  void aThreadThatHasCaughtUpStopsAskingViewersToWait() {
+    var scene = new Scene();
+    var crowd = Stream.generate(() -> scene.following(BOARD)).limit(VIEWERS).toList();
+    crowd.forEach(it -> it.session.setHeartbeat(2));
+    scene.topics.publish(BOARD, 1);
+    for (int tick = 0; tick < TICKS_FOR_A_ROUND; tick++) scene.stepAfterATick();
+    assertFalse(crowd.getFirst().session.asksForPatience());
+    assertTrue(crowd.getLast().session.asksForPatience());
+    scene.pass(8000);
+    crowd.forEach(reader -> assertFalse(reader.session.asksForPatience()));
+  }
+
+  /**
+   * @param isGradual the thread has some seconds in which a round takes one
+   */
+  private long viewersWhoStay(int viewersOfABoard, boolean isGradual) {
     var scene = new Scene(16 << 20);
     var crowd =
-        IntStream.range(0, 4 * VIEWERS).mapToObj(i -> scene.following(boards.get(i / 4))).toList();
+        IntStream.range(0, viewersOfABoard * VIEWERS)
+            .mapToObj(i -> scene.following(boards.get(i / viewersOfABoard)))
+            .toList();
     crowd.forEach(it -> it.session.setHeartbeat(2));
-    int[] silentTicks = new int[crowd.size()];
-    for (int tick = 0; tick < 200; tick++) {
+    for (int tick = 0; isGradual && tick < 40; tick++) {
+      publishAtRandom(scene, 400);
+      scene.stepAfterATick();
+      for (int call = 1; call < viewersOfABoard; call++) scene.step();
+    }
+    int[] ticksLeft = crowd.stream().mapToInt(LatePortTest::ticksOfPatience).toArray();
+    for (int tick = 0; tick < (isGradual ? 500 : 200); tick++) {
       publishAtRandom(scene, 100);
       int[] writes = crowd.stream().mapToInt(it -> it.writes).toArray();
       scene.stepAfterATick();
       for (int i = 0; i < crowd.size(); i++) {
-        boolean hears = silentTicks[i] < 40 && crowd.get(i).writes > writes[i];
-        silentTicks[i] = hears ? 0 : silentTicks[i] + 1;
+        boolean hears = ticksLeft[i] > 0 && crowd.get(i).writes > writes[i];
+        ticksLeft[i] = hears ? ticksOfPatience(crowd.get(i)) : ticksLeft[i] - 1;
         // A busy thread reads of its leaving only some seconds later.
-        if (silentTicks[i] == 70) crowd.get(i).session.close();
+        if (ticksLeft[i] == -30) crowd.get(i).session.close();
       }
     }
-    long stayed = IntStream.of(silentTicks).filter(ticks -> ticks < 40).count();
-    int fitInTime = 35 * 128;
-    assertTrue(stayed > fitInTime * 3 / 4, stayed + " stayed");
+    return IntStream.of(ticksLeft).filter(ticks -> ticks > 0).count();
+  }
+
+  private static int ticksOfPatience(Scene.Reader reader) {
+    return 40 + (reader.session.asksForPatience() ? Session.PATIENCE_MILLIS / 100 : 0);
   }
 
   @Test

@@ -1,10 +1,12 @@
 package lantern.edge.port;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.DefaultEventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,31 @@ class ShardTest {
 
       assertTrue(passesUntilTimer < 12, passesUntilTimer + " passes");
       viewer.expectFrame("'seq':1");
+    }
+  }
+
+  /** A pass gives 128 turns, so the last viewer's comes in the third. */
+  @Test
+  void aLateThreadAsksThoseWhoWatchForSilenceToWait() throws Exception {
+    try (var port =
+        new Port(
+            PortLimits.of(HeapPlan.ofGateway(256 << 20, 1), 20_000, false), Transport.best())) {
+      var loop = port.gateway.shards.getFirst().loop;
+      var crowd = new ArrayList<Caller>();
+      while (crowd.size() < 300) crowd.add(port.viewer());
+      Caller watchful = port.connect().upgradeAt("/v1/ws?heartbeat=25");
+      watchful.say("{'type':'subscribe','topic':'lisbon/board'}");
+      watchful.expectFrame("'type':'subscribed'").expectFrame("'state':'live'");
+      port.beforeClockReading =
+          () -> {
+            if (!loop.inEventLoop()) return;
+            long untilNanos = System.nanoTime() + 600_000_000;
+            while (System.nanoTime() < untilNanos) LockSupport.parkNanos(10_000_000);
+          };
+
+      port.topics.publish(Port.BOARD, new byte[] {'1'});
+      while (!new String(watchful.message().payload(), UTF_8).contains("\"next_bytes\":32000")) {}
+      port.beforeClockReading = () -> {};
     }
   }
 

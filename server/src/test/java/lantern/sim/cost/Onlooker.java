@@ -74,8 +74,9 @@ final class Onlooker {
     if (frame instanceof Frame.Subscribed && --unconfirmed == 0) liveFromNanos = nowNanos();
   }
 
-  void noteWrite(PaidSocket from, List<Frame.Published> events) {
-    if (from.equals(socket)) heardAtNanos = nowNanos();
+  void noteWrite(PaidSocket from, List<Frame.Published> events, boolean isAskedToWait) {
+    long patienceNanos = MILLISECONDS.toNanos(isAskedToWait ? Session.PATIENCE_MILLIS : 0);
+    if (from.equals(socket)) heardAtNanos = nowNanos() + patienceNanos;
     for (var event : events) {
       long publishedAtNanos = Backends.publishedAtNanos(event.data());
       boolean isLive = publishedAtNanos >= liveFromNanos;

@@ -118,7 +118,9 @@ final class PaidSocket implements Outlet {
     processor.charge(Price.CLIENT_WRITE, 1);
     var written = events;
     events = new ArrayList<>();
-    if (!hasClientLeft) processor.afterPaying(() -> client.noteWrite(this, written));
+    boolean isAskedToWait = session.asksForPatience();
+    if (isAskedToWait) processor.charge(Price.OTHER_FRAME, 1);
+    if (!hasClientLeft) processor.afterPaying(() -> client.noteWrite(this, written, isAskedToWait));
     return true;
   }
 }

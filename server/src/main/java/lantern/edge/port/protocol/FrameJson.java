@@ -89,7 +89,16 @@ public record FrameJson(byte[] opening, long number, byte[] dataName, byte[] dat
   }
 
   public static FrameJson announcing(FrameJson next) {
-    return withoutData(typed("ping").member("next_bytes", next.length()));
+    return announcing(next.length());
+  }
+
+  /** Clients give an announced frame the time that it needs at 32 kbit/s. */
+  public static FrameJson askingToWait(int millis) {
+    return announcing(4 * millis);
+  }
+
+  private static FrameJson announcing(int bytes) {
+    return withoutData(typed("ping").member("next_bytes", bytes));
   }
 
   /** A frame that lacks only its last bracket. */
