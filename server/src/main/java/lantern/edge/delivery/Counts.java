@@ -23,6 +23,10 @@ final class Counts {
     deliveredBytes += bytes;
   }
 
+  long deliveries() {
+    return deliveries;
+  }
+
   long deliveredBytes() {
     return deliveredBytes;
   }

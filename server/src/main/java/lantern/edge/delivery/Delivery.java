@@ -244,7 +244,7 @@ public final class Delivery {
       tails.age(idle, lines.liveWaitNanos(), nowNanos);
     values.tick(nowNanos);
     usage.settle();
-    pacer.tick(counts.deliveredBytes(), nowNanos);
+    pacer.tick(counts, nowNanos);
     postponed.forEach(Subscription::retry);
     postponed.clear();
     judgeThoseAhead();

@@ -94,10 +94,8 @@ final class Pacer {
     return forWindow.isEmpty() && forLimit.isEmpty();
   }
 
-  /**
-   * @param deliveredBytes by this thread, since it began
-   */
-  void tick(long deliveredBytes, long nowNanos) {
+  void tick(Counts counts, long nowNanos) {
+    long deliveredBytes = counts.deliveredBytes() + FRAME_BYTES * counts.deliveries();
     uplink.tick(deliveredBytes - toldBytes, hasHeldBack, nowNanos);
     toldBytes = deliveredBytes;
     hasHeldBack = false;

@@ -17,7 +17,7 @@ final class RateLimit {
   private static final double LOST_SHARE = 0.03;
   private static final double LOST_SHARE_AT_THE_LIMIT = 0.015;
 
-  private static final double BACKGROUND_LOST_SHARE_MAX = 0.1;
+  private static final double BACKGROUND_LOST_SHARE_MAX = 0.05;
 
   /** What was learnt of the network is half forgotten in about a minute. */
   private static final double KEPT_EACH_ROUND = 0.998;
@@ -38,12 +38,15 @@ final class RateLimit {
 
   private static final double CUT_AGAIN = 0.7;
 
-  // Holding back is in vain if the network carries this share of what it did, or viewers have this.
+  // Holding back is in vain if the network carries this share of what it did, or after so long.
   private static final double CARRIED_IN_VAIN = 0.7;
-  private static final double LIMIT_IN_VAIN = 0.25;
+  private static final int LONGEST_SPELL_ROUNDS = 15;
 
-  /** Compression cannot explain a limit that is this many times what the network carries. */
-  private static final double FAR_TOO_HIGH = 4;
+  /** Viewers who have less of the host's traffic are not the first to be held back. */
+  private static final double MINOR_SHARE = 0.25;
+
+  /** A limit that is this many times what viewers were sent has held nobody back for long. */
+  private static final double FAR_TOO_HIGH = 2;
 
   // A limit that may be a mistake rises fast. One that further losses confirm rises slowly.
   private static final double RISE_MAX = 0.15;
@@ -75,10 +78,11 @@ final class RateLimit {
   }
 
   /**
+   * @param viewersRate what this process sent its viewers. Others may share the host
    * @param hasHeldBack some viewer waited for the limit in this round
    * @param isDraining large events that began earlier explain any losses, whatever the limit is
    */
-  void endRound(SentTraffic round, double seconds, boolean hasHeldBack, boolean isDraining) {
+  void endRound(SentTraffic round, double seconds, double viewersRate, boolean hasHeldBack, boolean isDraining) {
     double carried = round.bytes() * (1 - round.lostShare()) / seconds;
     backgroundLostShare *= KEPT_EACH_ROUND;
     safeRate *= KEPT_EACH_ROUND;
@@ -91,7 +95,8 @@ final class RateLimit {
     mostCarried = Math.max(mostCarried, carried);
     if (!hasCut) {
       boolean isPastSafe = round.bytes() / seconds > SAFE_MARGIN * safeRate;
-      if (hasHeldBack || isPastSafe || lossyRounds >= HICCUP_ROUNDS) cut();
+      if (hasHeldBack || isPastSafe || lossyRounds >= HICCUP_ROUNDS)
+        cut(viewersRate, round.lostShare());
     } else if (!isDraining) {
       goOnCutting(carried, round.lostShare());
     }
@@ -112,22 +117,23 @@ final class RateLimit {
     endSpell();
   }
 
-  private void cut() {
-    boolean isFirst = limit > FAR_TOO_HIGH * mostCarried;
-    limit = Math.max(LEAST, CUT * (isFirst ? mostCarried : limit));
+  private void cut(double viewersRate, double lostShare) {
+    double viewersCarried = viewersRate * (1 - lostShare);
+    double share = Math.clamp(viewersCarried, MINOR_SHARE * mostCarried, mostCarried);
+    boolean isFirst = limit > FAR_TOO_HIGH * Math.max(viewersRate, mostCarried / 2);
+    limit = Math.max(LEAST, CUT * (isFirst ? share : limit));
     rise = isFirst ? RISE_MAX : Math.max(RISE_MIN, rise * RISE_KEPT_AT_A_CUT);
     hasCut = true;
   }
 
   private void goOnCutting(double carried, double lostShare) {
     roundsInVain = carried < CARRIED_IN_VAIN * mostCarried ? roundsInVain + 1 : 0;
-    if (roundsInVain >= ROUNDS_TO_SETTLE || limit < LIMIT_IN_VAIN * mostCarried) {
+    if (roundsInVain >= ROUNDS_TO_SETTLE || ++roundsSinceCut >= LONGEST_SPELL_ROUNDS) {
       backgroundLostShare = Math.min(BACKGROUND_LOST_SHARE_MAX, lostShare);
       limit = NONE;
       endSpell();
-    } else if (++roundsSinceCut > ROUNDS_TO_SETTLE) {
+    } else if (roundsSinceCut % (ROUNDS_TO_SETTLE + 1) == 0) {
       limit = Math.max(LEAST, CUT_AGAIN * limit);
-      roundsSinceCut = 1;
     }
   }
 

@@ -12,6 +12,8 @@ import java.util.function.Supplier;
  * control, and take in a proxy on the same host. Safe on any thread.
  */
 public final class Uplink {
+  private static final System.Logger LOG = System.getLogger(Uplink.class.getName());
+
   /** So much of large events starts at once, since it is over before it can silence anyone. */
   static final int HARMLESS_BYTES = 8 << 20;
 
@@ -132,14 +134,27 @@ public final class Uplink {
   private void endRound(long nowNanos) {
     look(nowNanos);
     double seconds = (nowNanos - roundBeganNanos) / 1e9;
-    limit.endRound(round, seconds, hasHeldBack, underWayBytes > 2 * ALWAYS_ALLOWED_BYTES);
-    isLimited = limit.bytesPerSecond() != RateLimit.NONE;
+    limit.endRound(round, seconds, deliveredBytes / seconds, hasHeldBack, underWayBytes > 2 * ALWAYS_ALLOWED_BYTES);
+    setLimited(limit.bytesPerSecond() != RateLimit.NONE, seconds);
     resizeWindow(round.bytes() / seconds);
     roundBeganNanos = nowNanos;
     round = SentTraffic.NONE;
     deliveredBytes = 0;
     wasWindowFull = isWindowFull;
     hasHeldBack = isWindowFull = false;
+  }
+
+  private void setLimited(boolean isNow, double seconds) {
+    if (isNow && !isLimited) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "holding viewers back: this host sends {0} Mbit/s, and loses {1}% of its packets",
+          Math.round(round.bytes() * 8e-6 / seconds),
+          Math.round(100 * round.lostShare()));
+    } else if (isLimited && !isNow) {
+      LOG.log(System.Logger.Level.INFO, "no longer holding viewers back");
+    }
+    isLimited = isNow;
   }
 
   /**

@@ -22,6 +22,10 @@ class FullNetworkTest {
   private double peersBytesASecond = 100_000;
   private double queueSeconds = 0.05;
   private double compression = 1;
+
+  /** Each of them does just as this one. */
+  private int processes = 1;
+
   private double strayLostShare;
   private double backlogBytes;
   private long seenBytes;
@@ -50,6 +54,16 @@ class FullNetworkTest {
     play(10, HOT);
     peersBytesASecond = 0.6 * CAPACITY;
     play(5, HOT);
+    packets = lostPackets = 0;
+    play(30, HOT);
+    assertTrue(lostPackets < packets / 100, lostPackets + " of " + packets);
+  }
+
+  @Test
+  void threeProcessesOnOneHostShareItsNetwork() {
+    processes = 3;
+    crowd(HOT, 50);
+    play(3, HOT);
     packets = lostPackets = 0;
     play(30, HOT);
     assertTrue(lostPackets < packets / 100, lostPackets + " of " + packets);
@@ -182,7 +196,7 @@ class FullNetworkTest {
   private SentTraffic look() {
     double seconds = (scene.nowNanos() - lookedNanos) / 1e9;
     lookedNanos = scene.nowNanos();
-    backlogBytes += (scene.sentBytes - seenBytes) / compression + peersBytesASecond * seconds;
+    backlogBytes += processes * (scene.sentBytes - seenBytes) / compression + peersBytesASecond * seconds;
     seenBytes = scene.sentBytes;
     double carried = Math.min(backlogBytes, capacity * seconds);
     backlogBytes -= carried;
