@@ -318,7 +318,7 @@ $defs:
     required: [type]
     properties:
       type: { const: ping }
-      next_bytes: { description: "The size of a large frame that follows.", type: integer }
+      next_bytes: { description: "The size of a large frame that follows, or 32000 from a replica that is late.", type: integer }
       at_ms: { description: "With `clock=1`: the connection's age.", type: integer, format: int64 }
   SealFrame:
     description: Replaces your seal of a home.

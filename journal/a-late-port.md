@@ -48,6 +48,26 @@ With 11,000 viewers that pair cannot be compared, since 81d68029 had already col
 
 Sending a viewer who is passed over to the back of the same line kept only 475: those who had left still took a round. The test's first bar, 3,840, was a guess that the design missed. It is now three quarters of the room.
 
+## Asking the client to wait
+
+The port knows that it is late, and the client can only guess. So a thread whose line is 500 ms long now ends each write by asking for 8 s more.
+
+| Option | Verdict |
+|---|---|
+| A new field in `ping` | Pages of 0.7.0 would ignore it, and four libraries would have to change |
+| **`next_bytes`, which every client already answers with more time** | Chosen. It stretches that field's meaning |
+| The client keeps its old socket while it dials a new one | The handshakes are what a late port cannot afford |
+
+One pair of gateways, side by side, on a busy machine. Both calm phases were spoiled, and the control's more so.
+
+| It loses | Before: p99, s | Deliveries a second | Dropped | After: p99, s | Deliveries a second | Dropped |
+|---|---|---|---|---|---|---|
+| 65% | 5.4 | 8,528 | 4,807 | 2.2 | 13,813 | 0 |
+| 80% | 6.5 | 4,485 | 2,342 | 7.0 | 11,520 | 0 |
+| 85%, and the 6 s after | 11.5 | 3,303 | 815 | 12.3 | 5,765 | 4,341 |
+
+The cliff has moved from a round of about 3 s to one of about 11. A thread that goes from prompt to a round of over 4 s at once has had no write in which to ask, and still loses its surplus. **The cost:** if a late replica then freezes or is cut off, its viewers leave after 12 s, and not 4. A page's lease still runs out on time.
+
 ## What a status costs
 
 In a cut, 14,000 statuses a second added 38 ms a second to a port that sent only pings, in two runs. That is 2.8 µs each. They add few writes, since a page is pinged every 2 s anyway. Each repeat looked through its session's notices, and once those outgrew their budget, each repeat was noted again. A **change** is dearer: it is a write to every viewer of that home, and added about 200 ms a second for 3 s.

@@ -82,7 +82,12 @@ final class RateLimit {
    * @param hasHeldBack some viewer waited for the limit in this round
    * @param isDraining large events that began earlier explain any losses, whatever the limit is
    */
-  void endRound(SentTraffic round, double seconds, double viewersRate, boolean hasHeldBack, boolean isDraining) {
+  void endRound(
+      SentTraffic round,
+      double seconds,
+      double viewersRate,
+      boolean hasHeldBack,
+      boolean isDraining) {
     double carried = round.bytes() * (1 - round.lostShare()) / seconds;
     backgroundLostShare *= KEPT_EACH_ROUND;
     safeRate *= KEPT_EACH_ROUND;

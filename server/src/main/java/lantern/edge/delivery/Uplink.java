@@ -134,7 +134,12 @@ public final class Uplink {
   private void endRound(long nowNanos) {
     look(nowNanos);
     double seconds = (nowNanos - roundBeganNanos) / 1e9;
-    limit.endRound(round, seconds, deliveredBytes / seconds, hasHeldBack, underWayBytes > 2 * ALWAYS_ALLOWED_BYTES);
+    limit.endRound(
+        round,
+        seconds,
+        deliveredBytes / seconds,
+        hasHeldBack,
+        underWayBytes > 2 * ALWAYS_ALLOWED_BYTES);
     setLimited(limit.bytesPerSecond() != RateLimit.NONE, seconds);
     resizeWindow(round.bytes() / seconds);
     roundBeganNanos = nowNanos;

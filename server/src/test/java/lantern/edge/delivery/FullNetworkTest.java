@@ -196,7 +196,8 @@ class FullNetworkTest {
   private SentTraffic look() {
     double seconds = (scene.nowNanos() - lookedNanos) / 1e9;
     lookedNanos = scene.nowNanos();
-    backlogBytes += processes * (scene.sentBytes - seenBytes) / compression + peersBytesASecond * seconds;
+    backlogBytes +=
+        processes * (scene.sentBytes - seenBytes) / compression + peersBytesASecond * seconds;
     seenBytes = scene.sentBytes;
     double carried = Math.min(backlogBytes, capacity * seconds);
     backlogBytes -= carried;
