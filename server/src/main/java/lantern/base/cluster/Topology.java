@@ -145,6 +145,18 @@ public final class Topology {
     for (var follower : List.copyOf(followers)) follower.accept(nowNanos);
   }
 
+  /** Takes only what the other's residency bars, ahead of {@link #become}. */
+  public void narrowTo(Topology next, long nowNanos) {
+    var theirs = next.residency;
+    var both =
+        Residency.of(
+            regions(),
+            (region, home) -> residency.allows(region, home) && theirs.allows(region, home),
+            residency::hasList,
+            residency.writeOnly()::contains);
+    become(new Topology(byRegion(), laneCounts, layout, both), nowNanos);
+  }
+
   /** Gives the follower the time now, and again after each change, for the life of the process. */
   public void follow(LongConsumer follower, long nowNanos) {
     follower.accept(nowNanos);

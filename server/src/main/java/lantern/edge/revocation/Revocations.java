@@ -192,7 +192,8 @@ public final class Revocations {
   }
 
   private void reviewBound(Region region, HomeRevocations home) {
-    if (!home.takeLossOfBound()) return;
+    // The port ends those of a home that has just been barred, and says where to go.
+    if (!home.takeLossOfBound() || !topology.residency().allows(own, region)) return;
     for (KeyInUse user : List.copyOf(inUse.values())) user.passes().forEach(it -> it.doubt(region));
   }
 
