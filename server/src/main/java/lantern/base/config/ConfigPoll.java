@@ -21,13 +21,23 @@ import lantern.base.cluster.ReplicaId;
  * they have answered, and so greets them. News therefore spreads both ways once a cut heals.
  */
 final class ConfigPoll {
+  /** The count tells a digest that has come back, as after a restore, from one that stayed. */
+  private record Greeting(long digest, long changes) {
+    static final Greeting NONE = new Greeting(0, 0);
+
+    Greeting then(OptionalLong told) {
+      long next = told.orElse(digest + 1);
+      return next == digest ? this : new Greeting(next, changes + 1);
+    }
+  }
+
   /** The two ends' digests when a question was put. */
-  private record Digests(long mine, long theirs) {}
+  private record Digests(long mine, Greeting theirs) {}
 
   private record Reply(PeerConfig answer, Digests askedAt) {}
 
   private final Optional<Region> toTellAll;
-  private final Map<ReplicaId, Long> greetings = new ConcurrentHashMap<>();
+  private final Map<ReplicaId, Greeting> greetings = new ConcurrentHashMap<>();
   private final Map<ReplicaId, Digests> answered = new HashMap<>();
   private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
   private final int few;
@@ -53,7 +63,7 @@ final class ConfigPoll {
    * @param digest empty from 0.6.0, so that each of its greetings may mean news
    */
   void greeted(ReplicaId peer, OptionalLong digest) {
-    greetings.compute(peer, (_, last) -> digest.orElse(last == null ? 1 : last + 1));
+    greetings.compute(peer, (_, last) -> (last == null ? Greeting.NONE : last).then(digest));
   }
 
   void askAllAgain() {
@@ -74,7 +84,7 @@ final class ConfigPoll {
     for (var region : among.stream().map(Config.Replica::region).distinct().toList()) {
       var ids = among.stream().filter(it -> it.region().equals(region)).map(Config.Replica::id);
       for (var id : dueIn(region, ids.toList(), digest)) {
-        due.put(id, new Digests(digest, greetings.getOrDefault(id, 0L)));
+        due.put(id, new Digests(digest, greetings.getOrDefault(id, Greeting.NONE)));
       }
     }
     isSampleDue = false;
@@ -116,12 +126,12 @@ final class ConfigPoll {
   }
 
   private boolean hasNews(ReplicaId peer, long digest) {
-    return greetings.getOrDefault(peer, digest) != digest && hasChanged(peer);
+    return greetings.get(peer) instanceof Greeting it && it.digest != digest && hasChanged(peer);
   }
 
   /** A neighbour that has come to agree is news too, since it counts towards a majority. */
   private boolean hasChanged(ReplicaId peer) {
-    return greetings.get(peer) instanceof Long theirs
-        && !(answered.get(peer) instanceof Digests last && last.theirs == theirs);
+    return greetings.get(peer) instanceof Greeting theirs
+        && !(answered.get(peer) instanceof Digests last && last.theirs.equals(theirs));
   }
 }

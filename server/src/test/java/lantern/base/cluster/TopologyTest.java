@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,24 @@ class TopologyTest {
         }
       }
     }
+  }
+
+  @Test
+  void narrowingTakesNewBarsAndLiftsNone() {
+    var topology = of(1, 1, 1);
+    var regions = topology.regions();
+    var home = regions.getFirst();
+    topology.become(keeping(topology, home, regions.get(1)), 0);
+
+    topology.narrowTo(keeping(topology, home, regions.get(2)), 0);
+
+    assertEquals(List.of(home), topology.regionsKeeping(home));
+    assertEquals(regions, topology.regionsKeeping(regions.get(1)));
+  }
+
+  private static Topology keeping(Topology all, Region home, Region keeper) {
+    var residency = new Residency(Map.of(home, Set.of(keeper)), Set.of());
+    return new Topology(all.byRegion(), all.laneCounts(), LAYOUT, residency);
   }
 
   private static Topology of(int... sizes) {

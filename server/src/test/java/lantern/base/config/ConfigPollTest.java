@@ -45,6 +45,17 @@ class ConfigPollTest implements LiveConfig.Subject {
     assertEquals(2, questions);
   }
 
+  /** As a home does that is restored from a backup. */
+  @Test
+  void aPeerAbroadIsAskedOnceItGoesBackToWhatItLastAnswered() {
+    var abroad = new ConfigPoll(Optional.of(new Region("us")), 5, 0);
+    for (long theirs : new long[] {1, 2, 1, 1}) {
+      abroad.greeted(new ReplicaId("e2"), OptionalLong.of(theirs));
+      abroad.round(config, config.replicas(), 2, this);
+    }
+    assertEquals(2, questions);
+  }
+
   @Override
   public void ask(Config config, List<Config.Replica> whom, Consumer<PeerConfig> answers) {
     for (var it : whom) {
