@@ -1,6 +1,6 @@
 // The console's overview while replicas are paused or killed.
 
-import { deepEqual, match } from 'node:assert/strict';
+import { deepEqual } from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
@@ -82,9 +82,5 @@ test('the demo board is no longer "refused" once it works again', async (t) => {
   await page.getByLabel('Seen from lisbon').getByText('Sketch the logo').click();
   await sydney.getByRole('group', { name: 'Doing' }).getByText('Sketch the logo').waitFor();
 
-  await sydney
-    .locator('.pill.live')
-    .waitFor({ timeout: 3000 })
-    .catch(() => {});
-  match(await sydney.locator('h3 .pill').innerText(), /live/);
+  await sydney.locator('h3 .pill.live', { hasText: 'live' }).waitFor();
 });

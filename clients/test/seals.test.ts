@@ -1,6 +1,7 @@
 // Every machine of a cluster goes back to a block snapshot, so that only a client can tell.
 
 import { deepEqual, equal, match, notEqual } from 'node:assert/strict';
+import { randomUUID } from 'node:crypto';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
@@ -35,14 +36,25 @@ before(async () => {
 });
 after(() => machines.stop());
 
-const publish = (address: string, headers = {}) =>
+const publish = (address: string, headers = {}, key?: string) =>
   fetch(`${address}/v1/publish`, {
     method: 'POST',
     headers,
-    body: JSON.stringify({ topic: TOPIC, data: 0 }),
+    body: JSON.stringify({ topic: TOPIC, data: 0, key }),
   });
-const store = async (): Promise<string> => (await (await publish(lisbon)).json()).cursor;
-const epochOf = (cursor: string | undefined) => cursor?.split('-')[0];
+
+/** A home refuses publishes as its epoch ends, and a refusal must not pass for the next epoch. */
+async function store(): Promise<string> {
+  const key = randomUUID();
+  let cursor = '';
+  await until('it is stored', async () => {
+    ({ cursor } = await (await publish(lisbon, {}, key)).json());
+    return cursor;
+  });
+  return cursor;
+}
+
+const epochOf = (cursor: string) => cursor.split('-')[0];
 
 async function snapshot(): Promise<() => Promise<void>> {
   await machines.powerOff();

@@ -1,0 +1,26 @@
+# Tests that raced
+
+## The problem
+
+A commit passed CI, and then failed it on another machine. Three other tests had each failed once, untraced.
+
+## How to find one
+
+Run the test many times on three cores, beside a busy loop for each. To widen rarer races, move a tenth of its threads to `SCHED_IDLE` every 20 to 120 ms. For a suspected window, put a sleep into it.
+
+| Test | Cause | Remedy | Shown by |
+|---|---|---|---|
+| `GreedyClientsTest`, the long pipeline | The test. Its greedy connection had come to move to the publishers' thread, and `TCP_DEFER_ACCEPT` hid its silent crowd. So it timed two threads against each other, and no longer saw the turns at all | All callers wait for one held thread | It failed 34 runs in 60. Now 8 requests go first in each of 250 runs, and 300 with the turns taken out |
+| `residency.test.ts` | The server. Its core dropped a barred home before its port knew. The home had stopped sending seconds before, so the port could take it for unheard, and end subscriptions with `not_ready` | The port is told first | With 7 s between the two, and the home's answers about revocations ignored, it failed in the same way. With the fix it passed |
+| `LoggedSettingsTest`'s restored home | The server. `ConfigPoll` took a digest that had gone from A to B and back for one that it had already asked about | It counts changes | A unit test |
+| `seals.test.ts` | By reading: a refused publish has no cursor, which passed for a new epoch | Each publish is repeated with a key until it is stored | Not reproduced |
+| `console-faults.test.ts` | By reading: a restarted region had 3 s to be `live`. The bug that it guards never cleared by itself | It waits as long as other steps | Not reproduced |
+
+## Wrong guesses
+
+- **The acceptor was late** in the pipeline test. It runs on the subscribers' thread, which the test believed it held.
+- **A slow gateway** gave `not_ready`. It keeps the home's last age, so 8 s of delay changed nothing. Nor did 6 s in the replica alone, since the home still answered for its revocations.
+
+## What still depends on speed
+
+`StalledReadersTest` needs the spill file's thread to run twice a second, or the server takes the disk for hung. It failed once at idle priority.
