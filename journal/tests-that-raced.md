@@ -24,3 +24,7 @@ Run the test many times on three cores, beside a busy loop for each. To widen ra
 ## What still depends on speed
 
 `StalledReadersTest` needs the spill file's thread to run twice a second, or the server takes the disk for hung. It failed once at idle priority.
+
+## A judge's gap
+
+`Crossings` counted a piece as a region's first copy though it reached a replica that was barred from its home. A `settings` seed barred a region for two seconds while its lane was empty, and the later fetch passed for a second copy. Such a piece now counts as lost.

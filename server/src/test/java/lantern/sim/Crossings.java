@@ -27,7 +27,8 @@ import lantern.replication.relay.Inspection.Slice;
  * that really lay among the others.
  *
  * <p>A removed region may run on. What it sends to a replica that has removed it is no copy, since
- * that replica no longer listens to it.
+ * that replica no longer listens to it. What reaches a replica that is barred from the home is
+ * lost, since it may not be stored.
  */
 final class Crossings {
   private static final long REORDER_NANOS = MILLISECONDS.toNanos(15);
@@ -40,6 +41,9 @@ final class Crossings {
 
   /** Its process has yet to take it. */
   private record InFlight() implements Fate {}
+
+  /** Its process was barred from the lane's home when it arrived. */
+  private record Barred() implements Fate {}
 
   /**
    * @param cameInSilence its path had fallen silent by then, so another may have been asked for it
@@ -130,6 +134,8 @@ final class Crossings {
           if (!process.topology.has(from.region)) return;
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);
+          var home = lanes.get(slice.laneKey()).home();
+          if (!process.topology.residency().allows(to.region, home)) copy.fate = new Barred();
           if (process.hasEnded() || !keeps(process, copy)) return;
           var log = process.lane(lanes.get(slice.laneKey())).log();
           copy.storedThrough = log.committedThrough();
@@ -210,14 +216,15 @@ final class Crossings {
   }
 
   private boolean isExcused(Copy first, Copy second) {
-    boolean firstCameInSilence =
+    boolean isFirstExcused =
         switch (first.fate) {
           case InFlight _ -> wasOnSilentPath(first);
+          case Barred _ -> true;
           case Held held -> held.cameInSilence;
         };
     return first.wasLost
         || second.wasLost
-        || firstCameInSilence
+        || isFirstExcused
         || wasOnSilentPath(second)
         || wasHeldApart(first, second.to)
         || wasHeldApart(second, first.to);
