@@ -12,7 +12,7 @@ A model read the sources of 0.7.0's dependencies, and listed nine places where t
 | 6 | `ExitOnOutOfMemoryError` does not cover direct memory | Left. By reading, the error closes the one connection that met it, which frees memory and loses nothing. On a thread with no handler, it ends the process. It was not tried |
 | 7 | Only UDP's receive buffer was checked | Both are |
 | 8 | 4.2.21 dropped a half-closed socket from epoll | 4.2.22 keeps it, so the step that registered it afresh is deleted. Without that step `HalfCloseTest` fails on 4.2.21, and passes on 4.2.22 |
-| 9 | Every TLS engine has a finalizer | Open. Its cost is unmeasured, and belongs with the price of a handshake |
+| 9 | Every TLS engine has a finalizer | Left. It costs [about 11 µs a connection](a-cheaper-handshake.md#around-it) on real hosts |
 
 Taking 4.2.22 left a jar of BoringSSL's 2.0.85 beside native code of 2.0.86, since the pom named that version by itself. It now follows Netty's list.
 
