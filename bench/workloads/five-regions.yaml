@@ -1,4 +1,4 @@
-# Five regions of 40 at the full load, through a flapping link, a storm, a burst and a cut.
+# Five regions of 40 at the full load, through a flapping link, a storm, a burst, a cut and starved hosts.
 # It causes no link fault itself: five-regions.faults lists them, for bench/machines/offsets.
 topics: 750000
 viewers: {count: 2000000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 2000, switches_per_s: 10000}
@@ -25,4 +25,5 @@ phases:
   # 160 s: Sydney's replicas reach no others, until 180 s
   - {name: cut-off, seconds: 20, touches: [sydney]}
   - {name: healed, seconds: 40, touches: [sydney]}
+  - {name: ten-slow, seconds: 25}   # 220 s: ten of Oregon's hosts are starved
 settle_s: 40
