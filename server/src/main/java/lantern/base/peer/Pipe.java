@@ -15,8 +15,13 @@ public interface Pipe {
   /** Asks the kernel to take only about this many bytes more than it can send at once. */
   default void limitUnsent(int bytes) {}
 
-  /** Asks that a lost packet not be taken for a full link. */
+  /** Readies it for a long link, where a lost packet must not be taken for a full one. */
   default void tolerateLoss() {}
+
+  /** Whether a socket buffer, at either end, is all that keeps it from sending faster. */
+  default boolean isHeldByBuffers() {
+    return false;
+  }
 
   /** How many segments the kernel has sent again. Always 0 where it does not say. */
   default long resentSegments() {

@@ -61,7 +61,7 @@ final class Diagnosis {
     everyone.forEach(diagnosis::checkRefusedPeers);
     everyone.forEach(diagnosis::checkDisk);
     everyone.forEach(diagnosis::checkLimits);
-    bottlenecks.forEach(diagnosis::checkBottleneck);
+    bottlenecks.forEach(it -> diagnosis.checkBottleneck(it, regions));
     diagnosis.checkReach(regions);
     everyone.forEach(diagnosis::checkDetours);
     regions.forEach(diagnosis::checkNeighbours);
@@ -167,8 +167,19 @@ final class Diagnosis {
         "has had its last gateway stopped; start one, unless its clients have moved");
   }
 
-  private void checkBottleneck(BottleneckView it) {
+  private void checkBottleneck(BottleneckView it, List<RegionView> regions) {
     if (!it.full()) return;
+    if (isCappedByBuffers(it, regions)) {
+      note(
+          it.from(),
+          it.from(),
+          "reaches %s by TCP, which socket buffers hold to %s; the feeds need %s, so install deploy/systemd/90-lantern.conf in both regions and restart, or let UDP through"
+              .formatted(
+                  Objects.requireNonNullElse(it.to(), "other regions"),
+                  BottleneckView.describeRate(it.capacity()),
+                  BottleneckView.describeRate(it.load())));
+      return;
+    }
     note(
         it.from(),
         it.from(),
@@ -180,6 +191,16 @@ final class Diagnosis {
                 it.load() < it.capacity()
                     ? "and a backlog takes the rest"
                     : "so if that lasts, give it more room"));
+  }
+
+  private static boolean isCappedByBuffers(BottleneckView full, List<RegionView> regions) {
+    return regions.stream()
+        .filter(region -> region.region().equals(full.from()))
+        .flatMap(region -> region.states().stream())
+        .map(ReplicaState::peers)
+        .filter(Objects::nonNull)
+        .flatMap(peers -> peers.smallBuffersTo().stream())
+        .anyMatch(to -> full.to() == null || to.equals(full.to()));
   }
 
   private static boolean isStalled(RegionView region) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
@@ -176,15 +177,17 @@ record Reading(
   }
 
   private ReplicaState.Peers peers() {
-
     var causes = new TreeMap<String, String>();
+    var capped = new TreeSet<String>();
     for (var peer : inForce.config().replicas()) {
       if (network.onTcp().get(peer.id()) instanceof TcpCause cause)
         causes.put(peer.region().name(), cause.name().toLowerCase(Locale.ROOT));
+      if (network.heldByBuffers().contains(peer.id())) capped.add(peer.region().name());
     }
     return new ReplicaState.Peers(
         List.copyOf(causes.keySet()),
         causes,
+        List.copyOf(capped),
         network.otherReleases(),
         network.strangers(),
         names(network.unresolved()),

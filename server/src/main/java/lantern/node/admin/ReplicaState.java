@@ -177,6 +177,7 @@ public record ReplicaState(
   /**
    * @param udpBlockedTo the regions that it reaches by TCP alone
    * @param tcpCauses for each of those, {@code blocked}, {@code small_packets} or {@code policed}
+   * @param smallBuffersTo those of them to which socket buffers cap the rate
    * @param otherReleases whom it refuses for their release, why, and what to do
    * @param otherClusters the processes that it refuses for their cluster's name
    * @param unresolved the replicas whose peer names DNS does not answer for
@@ -185,6 +186,7 @@ public record ReplicaState(
   public record Peers(
       List<String> udpBlockedTo,
       Map<String, String> tcpCauses,
+      List<String> smallBuffersTo,
       List<String> otherReleases,
       List<NetworkReport.Stranger> otherClusters,
       List<String> unresolved,
@@ -192,6 +194,7 @@ public record ReplicaState(
     /** Older releases report fewer of these. */
     public Peers {
       tcpCauses = Objects.requireNonNullElse(tcpCauses, Map.of());
+      smallBuffersTo = Objects.requireNonNullElse(smallBuffersTo, List.of());
       otherClusters = Objects.requireNonNullElse(otherClusters, List.of());
       unresolved = Objects.requireNonNullElse(unresolved, List.of());
       otherReleases = Objects.requireNonNullElse(otherReleases, List.of());

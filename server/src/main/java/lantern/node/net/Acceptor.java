@@ -57,7 +57,8 @@ final class Acceptor {
     server
         .option(ChannelOption.SO_REUSEADDR, true)
         .childHandler(Channels.initializer(this::accept));
-    Sockets.longLinkBufferBytes().ifPresent(bytes -> server.option(ChannelOption.SO_RCVBUF, bytes));
+    Sockets.longLinkReceiveBytes()
+        .ifPresent(bytes -> server.option(ChannelOption.SO_RCVBUF, bytes));
     var bound = server.bind(address).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(

@@ -74,6 +74,7 @@ final class CarrierTrial {
   /** The same for what the datagrams' receiver has said. It leaves out the time in busy hosts. */
   private int datagramQueueVotes;
 
+  private long queuedUntilNanos;
   private long udpSentBytes;
   private double lastUdpRate;
   private double earlierUdpRate;
@@ -101,6 +102,7 @@ final class CarrierTrial {
   CarrierTrial(Policing policing, long nowNanos) {
     this.policing = policing;
     this.untilNanos = nowNanos;
+    this.queuedUntilNanos = nowNanos;
     this.baseSinceNanos = nowNanos;
   }
 
@@ -116,6 +118,11 @@ final class CarrierTrial {
   boolean isWatching(long nowNanos) {
     boolean mayMove = nowNanos - untilNanos >= 0 || policing.isKnown(nowNanos);
     return isRunning || ((periods > 0 || fellBehind) && mayMove);
+  }
+
+  /** Whether a report or its receipt has met a queue in the last two seconds or so. */
+  boolean hasLatelyQueued(long nowNanos) {
+    return nowNanos - queuedUntilNanos < 0;
   }
 
   void fallsBehind(boolean queues) {
@@ -142,7 +149,9 @@ final class CarrierTrial {
 
   void learn(Receipt receipt, long nowNanos) {
     long roundTripNanos = nowNanos - receipt.report().sentAtNanos();
-    queueVotes += queueNanos(roundTripNanos, nowNanos) > QUEUE_NANOS ? 1 : -1;
+    boolean hasQueued = queueNanos(roundTripNanos, nowNanos) > QUEUE_NANOS;
+    queueVotes += hasQueued ? 1 : -1;
+    if (hasQueued) queuedUntilNanos = nowNanos + SUSPECT_PERIODS * PERIOD_NANOS;
     var start = periodStart;
     if (start == null || start.report().keyId() != receipt.report().keyId()) {
       periodStart = receipt;

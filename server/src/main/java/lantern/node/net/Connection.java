@@ -91,8 +91,18 @@ final class Connection implements Pipe {
 
   @Override
   public void tolerateLoss() {
-    if (!toleratesLoss && channel != null) CongestionControl.BBR.useOn(channel);
+    if (!toleratesLoss && channel != null && channel.isOpen()) {
+      CongestionControl.BBR.useOn(channel);
+      Sockets.widenSendBuffer(channel);
+    }
     toleratesLoss = true;
+  }
+
+  @Override
+  public boolean isHeldByBuffers() {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isOpen()
+        && TcpWindow.of(socket).isHeldByBuffers();
   }
 
   @Override

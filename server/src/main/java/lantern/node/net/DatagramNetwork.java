@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -32,6 +33,7 @@ final class DatagramNetwork implements Datagrams {
   private final Addresses addresses;
   private volatile @Nullable UdpSocket socket;
   private volatile Map<ReplicaId, TcpCause> onTcp = Map.of();
+  private volatile Set<ReplicaId> heldByBuffers = Set.of();
 
   DatagramNetwork(
       EventLoop loop,
@@ -111,6 +113,10 @@ final class DatagramNetwork implements Datagrams {
     return onTcp;
   }
 
+  Set<ReplicaId> heldByBuffers() {
+    return heldByBuffers;
+  }
+
   void opened(Connection connection) {
     sessions.opened(connection, System.nanoTime());
     channels.flush();
@@ -140,6 +146,7 @@ final class DatagramNetwork implements Datagrams {
   private void tick() {
     sessions.tick(System.nanoTime());
     onTcp = sessions.onTcp(System.nanoTime());
+    heldByBuffers = sessions.heldByBuffers(System.nanoTime());
     flush();
     channels.flush();
   }

@@ -28,6 +28,9 @@ final class DatagramSession {
   private static final int TCP_QUEUE_MAX_BYTES = 512 << 10;
   private static final int TCP_UNSENT_BYTES = 32 << 10;
 
+  /** Full buffers are reported for this long, since the link then backs off and tries again. */
+  private static final long HELD_NANOS = SECONDS.toNanos(15);
+
   private final ReplicaId peer;
   private final Sessions.Edge edge;
   private final Inbound inbound;
@@ -42,6 +45,7 @@ final class DatagramSession {
 
   private boolean isUdpBlocked;
   private long tcpDrainedAtNanos;
+  private long heldUntilNanos;
   private long reportedAtNanos;
   private boolean sentThisTick;
   private int busyTicks;
@@ -61,6 +65,7 @@ final class DatagramSession {
     this.mtu = new PathMtu(edge::neverFragments, nowNanos);
     this.trial = new CarrierTrial(policing, nowNanos);
     this.handover = new Handover(datagram -> edge.deliver(peer, datagram), nowNanos);
+    this.heldUntilNanos = nowNanos;
     this.reportedAtNanos = nowNanos;
   }
 
@@ -75,6 +80,11 @@ final class DatagramSession {
   /** Why datagrams go over TCP, if they do. */
   Optional<TcpCause> onTcp(long nowNanos) {
     return Optional.ofNullable(tcpCause()).filter(_ -> pipes.working(nowNanos) != null);
+  }
+
+  /** Whether socket buffers have lately capped the datagrams that go over TCP. */
+  boolean isHeldByBuffers(long nowNanos) {
+    return nowNanos - heldUntilNanos < 0;
   }
 
   private @Nullable TcpCause tcpCause() {
@@ -167,8 +177,8 @@ final class DatagramSession {
     else isUdpBlocked = receipt.udp() == Udp.BLOCKED;
     // The peer may have moved, and called before its name did.
     if (isUdpBlocked) edge.lookUp(peer);
-    mtu.learn(receipt, sealer.nextNumber(), nowNanos);
     trial.learn(receipt, nowNanos);
+    mtu.learn(receipt, trial.hasLatelyQueued(nowNanos), sealer.nextNumber(), nowNanos);
     if (tcpCause() != causeBefore) promptReportsLeft = PROMPT_REPORTS;
   }
 
@@ -180,6 +190,8 @@ final class DatagramSession {
     handover.advance(nowNanos);
     trial.tick(nowNanos);
     if (sentThisTick) busyTicks++;
+    if (sentThisTick && carrying != null && carrying.isHeldByBuffers())
+      heldUntilNanos = nowNanos + HELD_NANOS;
     boolean isDue =
         promptReportsLeft > 0
             || mtu.isSearching()

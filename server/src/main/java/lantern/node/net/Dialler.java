@@ -85,7 +85,8 @@ final class Dialler {
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(
         ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));
-    Sockets.longLinkBufferBytes().ifPresent(bytes -> client.option(ChannelOption.SO_RCVBUF, bytes));
+    Sockets.longLinkReceiveBytes()
+        .ifPresent(bytes -> client.option(ChannelOption.SO_RCVBUF, bytes));
     client.handler(
         Channels.initializer(
             channel -> {

@@ -2,18 +2,21 @@ package lantern.node.net;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import lantern.base.cluster.ReplicaId;
 
 /**
  * What operators should know of the peer port.
  *
  * @param onTcp the replicas to which datagrams go over TCP, and why
+ * @param heldByBuffers those of them to which socket buffers cap the rate
  * @param otherReleases who was lately refused for its release, why, and what to do
  * @param strangers the processes that were lately refused for their cluster's name
  * @param unresolved the replicas whose peer names DNS does not answer for
  */
 public record NetworkReport(
     Map<ReplicaId, TcpCause> onTcp,
+    Set<ReplicaId> heldByBuffers,
     List<String> otherReleases,
     List<Stranger> strangers,
     List<ReplicaId> unresolved) {

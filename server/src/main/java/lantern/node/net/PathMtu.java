@@ -50,6 +50,9 @@ final class PathMtu {
   /** So many, after a lost datagram, are not taken for chance. */
   private static final int MISSED_PROBES_MAX = 2;
 
+  /** A full queue also has room for an escort and none for its probe, but not time after time. */
+  private static final int MISSED_IN_A_QUEUE_MAX = 10;
+
   private static final Expectation NOTHING = new Expectation(0, 0);
 
   private final BooleanSupplier mayGrow;
@@ -128,11 +131,11 @@ final class PathMtu {
   /**
    * @param nextNumber is above that of every packet sent so far
    */
-  void learn(Signal.Receipt receipt, long nextNumber, long nowNanos) {
+  void learn(Signal.Receipt receipt, boolean pathQueues, long nextNumber, long nowNanos) {
     learnSize(receipt.report().expected(), receipt.largestBytes(), nextNumber, nowNanos);
     if (!hasFailed) {
       isBelowBase = false;
-    } else if (receipt.missedProbes() >= MISSED_PROBES_MAX) {
+    } else if (receipt.missedProbes() >= (pathQueues ? MISSED_IN_A_QUEUE_MAX : MISSED_PROBES_MAX)) {
       isBelowBase = true;
       roundsLeft = 0;
       searchSoon(nowNanos);

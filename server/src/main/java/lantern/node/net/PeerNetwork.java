@@ -146,6 +146,7 @@ public final class PeerNetwork implements Network {
   public NetworkReport report() {
     return new NetworkReport(
         datagrams.onTcp(),
+        datagrams.heldByBuffers(),
         refused(it -> it.releases.refusals),
         refused(it -> it.strangers),
         addresses.failing());

@@ -1,7 +1,10 @@
 package lantern.node.net;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -103,6 +106,13 @@ final class Sessions {
     sessions.forEach(
         (id, session) -> session.onTcp(nowNanos).ifPresent(why -> causes.put(id, why)));
     return causes;
+  }
+
+  Set<ReplicaId> heldByBuffers(long nowNanos) {
+    return sessions.entrySet().stream()
+        .filter(it -> it.getValue().isHeldByBuffers(nowNanos))
+        .map(Map.Entry::getKey)
+        .collect(toSet());
   }
 
   private DatagramSession session(ReplicaId peer, long nowNanos) {

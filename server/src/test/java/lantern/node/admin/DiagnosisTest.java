@@ -96,7 +96,8 @@ class DiagnosisTest {
   }
 
   private static Peers peers(List<String> unresolved, List<String> heardRegions) {
-    return new Peers(List.of(), Map.of(), List.of(), List.of(), unresolved, heardRegions);
+    return new Peers(
+        List.of(), Map.of(), List.of(), List.of(), List.of(), unresolved, heardRegions);
   }
 
   private void assertProblems(String... expected) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -93,7 +94,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 () ->
                     new DiskReport(1, 2, new Histogram().snapshot(), 0, false, 0, 0, GuardState.ON),
                 () -> new IndexReport(0, 1, 2, 3, 4, 5),
-                () -> new NetworkReport(Map.of(), List.of(), List.of(), List.of()),
+                () -> new NetworkReport(Map.of(), Set.of(), List.of(), List.of(), List.of()),
                 List::of,
                 List::of,
                 () -> CompletableFuture.completedFuture(UpstreamReport.NONE),

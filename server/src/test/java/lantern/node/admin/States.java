@@ -36,7 +36,7 @@ public final class States {
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
   public ReplicaState.Peers peers =
-      new ReplicaState.Peers(List.of(), Map.of(), List.of(), List.of(), List.of(), null);
+      new ReplicaState.Peers(List.of(), Map.of(), List.of(), List.of(), List.of(), List.of(), null);
   public ReplicaState.Disk disk =
       new ReplicaState.Disk("plenty", 0, 50_000_000_000L, false, "on", List.of());
   public Map<String, Long> certificateExpiries = Map.of();

@@ -1,6 +1,7 @@
 package lantern.node.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Instant;
@@ -225,12 +226,28 @@ class StatusScreenTest {
   }
 
   @Test
+  void doesNotCallALinkFullWhenSocketBuffersAreItsLimit() {
+    var lisbon = new States("lisbon", 1);
+    lisbon.bottlenecks =
+        List.of(new ReplicaState.Bottleneck("lisbon", "sydney", 500_000, 750_000, true));
+    var sydney = List.of("sydney");
+    lisbon.peers =
+        new ReplicaState.Peers(sydney, Map.of(), sydney, List.of(), List.of(), List.of(), null);
+
+    String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
+
+    assertTrue(screen.contains("sydney by TCP, which socket buffers hold to 4.0 Mbit/s"), screen);
+    assertFalse(screen.contains("give it more room"), screen);
+  }
+
+  @Test
   void saysWhereUdpIsBlockedAndWhoIsOnAnotherReleaseOrCluster() {
     var lisbon = new States("lisbon", 1);
     lisbon.peers =
         new ReplicaState.Peers(
             List.of("mumbai", "paris", "sydney", "tokyo"),
             Map.of("mumbai", "blocked", "paris", "policed", "tokyo", "small_packets"),
+            List.of(),
             List.of("refuses oregon-1 at 10.0.0.9, which is too old"),
             List.of(new NetworkReport.Stranger("lisbon-1 at 10.0.0.7", "staging")),
             List.of(),

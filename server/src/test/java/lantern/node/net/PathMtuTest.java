@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +72,33 @@ class PathMtuTest {
       assertEquals(1420, path.a.maxBytes());
       assertFalse(path.a.isOnTcp());
     }
+  }
+
+  /** A queue that is limited in bytes drops large packets, and still has room for tiny ones. */
+  @Test
+  void aFullQueueIsNotTakenForASmallPath() {
+    var path = settled(100);
+    path.a.udpQueueMs = 80;
+    path.a.tcpQueueMs = 80;
+    for (int round = 0; round < 5; round++) {
+      path.a.packetMaxBytes = 300;
+      for (int i = 0; i < 25; i++) {
+        path.run(100);
+        assertFalse(path.a.isOnTcp());
+      }
+      path.a.packetMaxBytes = 1472;
+      path.run(500);
+    }
+  }
+
+  @Test
+  void butASmallPathIsFoundBehindAQueue() {
+    var path = settled(100);
+    path.a.udpQueueMs = 80;
+    path.a.tcpQueueMs = 80;
+    path.a.packetMaxBytes = 1100;
+    path.run(6000);
+    assertEquals(Optional.of(TcpCause.SMALL_PACKETS), path.a.tcpCause());
   }
 
   @Test

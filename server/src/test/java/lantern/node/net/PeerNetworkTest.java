@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -127,7 +128,8 @@ class PeerNetworkTest {
       assertHangsUp(new Greeting(new Greeting.Range(3, 4), A, B, "test", 99).encode());
       knockUntilHeard(a);
       assertEquals(
-          new NetworkReport(Map.of(), List.of(), List.of(), List.of()), b.network.report());
+          new NetworkReport(Map.of(), Set.of(), List.of(), List.of(), List.of()),
+          b.network.report());
     }
   }
 
