@@ -244,6 +244,11 @@ public final class Health implements Endpoint {
     return processors.allotment().withheldNanos() / 1e9;
   }
 
+  /** The share of the time, lately, for which the core thread has been ready and has not run. */
+  public double waitingShare() {
+    return processors.waitingShare();
+  }
+
   public boolean isSick() {
     return shownSickness != Stall.NONE;
   }

@@ -31,6 +31,7 @@ final class ProcessorWatch {
   private final ProcessorUse use;
   private final WaitMeter withheld = new WaitMeter();
   private final WaitMeter used = new WaitMeter();
+  private final WaitMeter waiting = new WaitMeter();
   private long tickedAtNanos;
   private long measuredAtNanos;
 
@@ -78,6 +79,8 @@ final class ProcessorWatch {
       double share = Math.min((double) stoppedNanos / spanNanos + behindOthers, 1 - busy);
       long countedNanos = Math.min(spanNanos, LONGEST_SPAN_NANOS);
       withheld.note((long) (SECOND_NANOS * share), countedNanos);
+      long waitedNanos = Math.min(spanNanos, stoppedNanos + behindNanos);
+      waiting.note((long) (SECOND_NANOS * waitedNanos / spanNanos), countedNanos);
       used.note((long) (SECOND_NANOS * spentNanos / spanNanos), countedNanos);
     }
     hasRead = true;
@@ -90,6 +93,10 @@ final class ProcessorWatch {
   /** The share of its processors' time that it has lately used, or had withheld. */
   double spentShare() {
     return (used.nanos() / use.processors() + withheld.nanos()) / SECOND_NANOS;
+  }
+
+  double waitingShare() {
+    return waiting.nanos() / SECOND_NANOS;
   }
 
   Allotment allotment() {

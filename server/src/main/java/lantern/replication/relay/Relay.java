@@ -113,7 +113,7 @@ public final class Relay implements Endpoint, Wan.Listener {
             new BacklogPace(nowNanos),
             reserve,
             new Encoder<>(RelayCodec::write));
-    this.roundTrips = new RoundTrips(context.pace(), nowNanos);
+    this.roundTrips = new RoundTrips(context.pace(), context.neighbourhood());
     this.tickAtNanos = nowNanos;
     this.spreadAtNanos = nowNanos;
     topology.follow(atNanos -> relist(lanes, atNanos), nowNanos);
@@ -179,6 +179,7 @@ public final class Relay implements Endpoint, Wan.Listener {
   @Override
   public long turn(long nowNanos) {
     if (nowNanos >= tickAtNanos || context.neighbourhood().hasNews()) tick(nowNanos);
+    if (roundTrips.advance(nowNanos)) stirred.addAll(lanes);
     for (var lane : lanes) lane.turnRepair(nowNanos);
     for (var lane : homeLanes) if (lane.hasGrown()) stirred.add(lane);
     if (nowNanos >= lanesDueNanos) {
@@ -195,6 +196,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     spreading.addAll(stirred);
     stirred.clear();
     long nextNanos = Math.min(context.scheduler().turn(nowNanos), spread(nowNanos));
+    nextNanos = Math.min(nextNanos, roundTrips.callIfDue(nowNanos));
     return Math.min(nextNanos, Math.min(tickAtNanos, lanesDueNanos));
   }
 
@@ -364,15 +366,25 @@ public final class Relay implements Endpoint, Wan.Listener {
     return feeds;
   }
 
+  private long meanLagNanos(long nowNanos) {
+    long sumNanos = 0;
+    int count = 0;
+    for (var lane : lanes) {
+      if (lane.localLane().isHome() || !lane.isKept()) continue;
+      sumNanos += lane.localLane().lagNanos(nowNanos);
+      count++;
+    }
+    return sumNanos / Math.max(1, count);
+  }
+
   private void tick(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     if (nowNanos - tickAtNanos > PAUSE_NANOS) {
       neighbourhood.wake(nowNanos - tickAtNanos, nowNanos);
     }
-    context.pace().noteLateness(Math.min(PAUSE_NANOS, nowNanos - tickAtNanos));
     tickAtNanos = nowNanos + RelayTiming.TICK_NANOS;
     neighbourhood.tick(nowNanos);
-    roundTrips.tick(neighbourhood.heard(), nowNanos);
+    context.pace().follow(neighbourhood.health().waitingShare(), meanLagNanos(nowNanos));
     if (neighbourhood.hasLostAt(nowNanos)) for (var lane : lanes) lane.children().announce();
     for (var lane : lanes) lane.tick(isFenced, nowNanos);
     stirred.addAll(lanes);

@@ -47,6 +47,7 @@ final class RateControl {
   private final StrayLoss strayLoss;
   private final Overshoot overshoot = new Overshoot();
   private long rate = START_RATE;
+  private long ceiling = MAX_RATE;
   private double delivered;
   private double step = MAX_STEP;
   private boolean limited;
@@ -85,13 +86,18 @@ final class RateControl {
             ? Queue.ENDLESS
             : !limited ? Queue.LONG : hasSurplus ? Queue.NEARLY_FULL : Queue.ENDLESS;
     return new RateGrant(
-        rate,
+        limited ? rate : Math.min(rate, ceiling),
         limited,
         strayLoss.isLossy(),
         gauge.queue(),
         gauge.isOverflowing(),
         yieldsAt,
         gauge.extraDelayNanos());
+  }
+
+  /** The most that the receiver could take. It holds until the link itself is found full. */
+  void setCeiling(long rate) {
+    ceiling = rate;
   }
 
   /** Whether the network held back waiting bytes in the last window. */
@@ -143,7 +149,9 @@ final class RateControl {
     }
     // A burst may have begun late in the window, which then shows far less than the link carried.
     if (window.paced() && !isSteering) {
-      delivered = Math.max(delivered, rate / 2.0 * (window.sent() - window.lost()) / window.sent());
+      long granted = limited ? rate : Math.min(rate, ceiling);
+      delivered =
+          Math.max(delivered, granted / 2.0 * (window.sent() - window.lost()) / window.sent());
     }
 
     // A thin flow never presses on its limit for long enough to raise it.
@@ -153,6 +161,7 @@ final class RateControl {
     long before = rate;
     if (!limited) overshoot.note(window, full, roundNanos, nowNanos);
     delivered = overshoot.fairShare(nowNanos).orElse(delivered);
+    delivered = Math.max(delivered, overshoot.leastShare(window, nowNanos));
     if (full) {
       steer(window, losing, isLive, roundNanos);
       if (losing || !isSteering) backedOffAtNanos = nowNanos;
@@ -211,7 +220,8 @@ final class RateControl {
       factor =
           Math.min(factor, Math.pow(limited ? 1.2 : 2, (double) window.nanos() / LONG_ROUND_NANOS));
     }
-    rate = Math.min(MAX_RATE, (long) ((double) rate * factor));
+    long most = limited ? MAX_RATE : Math.max(ceiling, START_RATE);
+    rate = Math.min(most, (long) ((double) rate * factor));
     step = Math.min(MAX_STEP, step * Math.pow(2, rounds));
     hasRisen = true;
   }

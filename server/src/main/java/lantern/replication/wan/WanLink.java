@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Datagrams;
@@ -41,6 +42,7 @@ public final class WanLink {
   private final Region region;
   private final Datagrams datagrams;
   private final LinkSender sender;
+  private final Appetite appetite = new Appetite();
 
   /** The peer's sessions that have been up, in the order in which they first were. */
   private final SequencedSet<Integer> answered = new LinkedHashSet<>();
@@ -132,6 +134,15 @@ public final class WanLink {
   /** Changes the rate that this end must send to keep up. Each user takes back what it added. */
   public void addDemand(long rate) {
     sender.addDemand(rate);
+  }
+
+  /**
+   * For the next moments, a lane's backlog is to come at most this much faster than the lane grows.
+   * Bytes that the hosts cannot take would only queue ahead of live ones.
+   */
+  public void wantBacklog(LaneId lane, long spareRate, long nowNanos) {
+    appetite.note(lane, spareRate, nowNanos);
+    if (receiver != null) receiver.followAppetite(nowNanos);
   }
 
   public long demand() {
@@ -381,7 +392,12 @@ public final class WanLink {
       delayNanos = Math.clamp(delayNanos, atLeastNanos, atMostNanos);
     }
 
+    void followAppetite(long nowNanos) {
+      rates.setCeiling(appetite.ceiling(peerDemand, nowNanos));
+    }
+
     private void review(Gauge.Window window, long nowNanos) {
+      followAppetite(nowNanos);
       rates.review(window, roundTripNanos() + Gauge.WINDOW_NANOS, wan.doFeedsFit(region), nowNanos);
       loss = (double) window.lost() / window.sent();
       warnIfHeldBack(window, nowNanos);

@@ -61,7 +61,19 @@ class BusyHostsTest {
     busy.assertLiveWithin(busy.far.stream().filter(it -> !it.equals(slow)).toList(), 5000);
   }
 
-  /** The hosts idle during the cut, so the round trip that they learn then is too short. */
+  /** Its own index could not apply the backlog in half a minute. */
+  @Test
+  void norDoesASlowPuller() {
+    busy.start(4, FEED / 2);
+    var slow = busy.far.stream().filter(it -> !busy.pullsNothing(it)).findFirst().orElseThrow();
+    var heal = busy.feeds.cut(0, 1);
+    busy.feeds.run(20);
+    heal.run();
+    slow.applyNanos = Duration.ofMillis(200).toNanos();
+    busy.assertLiveWithin(busy.far.stream().filter(it -> !it.equals(slow)).toList(), 5000);
+  }
+
+  /** Their round trips are slow whatever the backlog does. */
   @Test
   void norDoHostsThatLiveWorkAloneKeepsBusy() {
     busy.start(6, FEED);

@@ -27,7 +27,6 @@ class FullHostsTest {
   }
 
   @Test
-  @KnownBug("catch-up-on-full-hosts")
   void andOnHostsWithLittleProcessorTimeToSpare() {
     try (var busy = new BusyRegion()) {
       busy.start(6, BusyRegion.FEED);

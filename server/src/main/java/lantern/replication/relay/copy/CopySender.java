@@ -12,8 +12,6 @@ import lantern.base.peer.Encoder;
 import lantern.base.peer.Link;
 import lantern.replication.relay.message.RelayMessage;
 import lantern.replication.relay.message.RelayMessage.Pull;
-import lantern.replication.relay.message.RelayTiming;
-import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.BacklogPace.PaceGate;
 import lantern.replication.relay.state.HomeLanes;
 import lantern.replication.relay.state.LocalLane;
@@ -47,7 +45,6 @@ final class CopySender {
   private final LocalLane localLane;
   private final LaneLog log;
   private final HomeLanes home;
-  private final BacklogPace pace;
   private final PaceGate gate;
   private final Encoder<RelayMessage> encoder;
   private final boolean crossesRegions;
@@ -57,6 +54,7 @@ final class CopySender {
   private Phase phase = new Parked();
   private LogId sent;
   private long sentBytes;
+  private long takenBytes;
   private long creditThroughBytes;
   private int frameBytes;
   private long heartbeatAtNanos;
@@ -73,8 +71,7 @@ final class CopySender {
     this.localLane = localLane;
     this.log = localLane.lane().log();
     this.home = context.home();
-    this.pace = context.pace();
-    this.gate = pace.new PaceGate();
+    this.gate = context.pace().new PaceGate();
     this.encoder = context.encoder();
     this.crossesRegions = crossesRegions;
     this.pulledAtNanos = nowNanos;
@@ -101,6 +98,7 @@ final class CopySender {
   }
 
   void credit(long takenBytes, long windowBytes) {
+    this.takenBytes = takenBytes;
     creditThroughBytes = takenBytes + windowBytes;
     frameBytes = Math.clamp(windowBytes / 8, MIN_FRAME_BYTES, MAX_FRAME_BYTES);
   }
@@ -113,6 +111,15 @@ final class CopySender {
   boolean hasWork() {
     if (!isAccepted() || sentBytes >= creditThroughBytes) return false;
     return !(phase instanceof Streaming) || sent.position() != localLane.position();
+  }
+
+  /**
+   * Whether its reader has stored all but a little of this copy. It says so an eighth at a time.
+   */
+  boolean isAwaited() {
+    return phase instanceof Streaming
+        && sent.position() == localLane.position()
+        && sentBytes - takenBytes < (creditThroughBytes - takenBytes) / 4;
   }
 
   /** Sends what it can. Returns whether that was anything. */
@@ -178,7 +185,7 @@ final class CopySender {
     return switch (phase) {
       case Parked _, Ended _ -> false;
       case CopyingHeads copying ->
-          gate.isPaidUp(nowNanos) && copying.export.isReady() && sendHeads(copying, nowNanos);
+          copying.export.isReady() && gate.mayPassHeads(nowNanos) && sendHeads(copying, nowNanos);
       case Installing installing -> sendInstall(installing, nowNanos);
       case Streaming _ -> sendEntries(nowNanos);
     };
@@ -188,7 +195,7 @@ final class CopySender {
     var piece = copying.export.next();
     if (piece.isPresent()) {
       sentBytes += piece.get().length;
-      gate.pay(piece.get().length, nowNanos);
+      gate.passHeads(piece.get().length);
       new RelayMessage.Heads(localLane.id(), piece.get()).sendOn(link, nowNanos);
       return true;
     }
@@ -219,7 +226,6 @@ final class CopySender {
     boolean fromDisk = log.recent(next).isEmpty();
     if (fromDisk && !gate.mayRead(nowNanos)) return false;
     long maxBytes = Math.min(frameBytes, creditThroughBytes - sentBytes);
-    if (fromDisk) maxBytes = Math.min(maxBytes, pace.passesWithin(RelayTiming.TICK_NANOS, 0));
     var read = log.read(next, (int) maxBytes);
     if (read instanceof Read.Pending) return false;
     if (!(read instanceof Read.Entries(var entries)) || !continuesSent(entries)) {

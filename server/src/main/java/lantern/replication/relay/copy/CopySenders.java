@@ -48,6 +48,9 @@ public final class CopySenders {
   /** Adds the replicas that were sent something to {@code reached}. */
   public void pump(Set<ReplicaId> reached, long nowNanos) {
     for (var outlet : outlets) if (outlet.pump(nowNanos)) reached.add(outlet.link().peer());
+    int awaited = 0;
+    for (var outlet : outlets) if (outlet.isAwaited()) awaited++;
+    localLane.setAwaited(2 * awaited > outlets.size());
   }
 
   public boolean hasWork() {

@@ -1,7 +1,5 @@
 package lantern.replication.relay.copy;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.Comparator;
 import lantern.replication.relay.message.LaneStatus.Fitness;
 import lantern.replication.relay.state.LaneRate;
@@ -17,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyTree {
   private static final int FORWARDERS = 3;
-  private static final long BACKLOG_NANOS = SECONDS.toNanos(3);
 
   /** Nine copies of more would be as much as a replica sends to its viewers. */
   private static final long HEAVY_BYTES_PER_SECOND = 1_000_000;
@@ -40,8 +37,7 @@ final class CopyTree {
     if (ownTurn < FORWARDERS) return null;
     rate.update();
     isHeavy = rate.bytesPerSecond() > HEAVY_BYTES_PER_SECOND / (isHeavy ? 2 : 1);
-    long lagNanos = nowNanos - localLane.lane().asOfNanos().orElse(nowNanos);
-    hasBacklog = lagNanos > (hasBacklog ? BACKLOG_NANOS / 3 : BACKLOG_NANOS);
+    hasBacklog = localLane.lagNanos(nowNanos) > LocalLane.BACKLOG_NANOS / (hasBacklog ? 3 : 1);
     var epoch = localLane.mark().epoch();
     if (!(hasBacklog || isHeavy) || !puller.status().mark().epoch().equals(epoch)) return null;
     var forwarders =

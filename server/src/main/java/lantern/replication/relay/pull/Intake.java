@@ -158,6 +158,7 @@ public final class Intake {
     boolean isInCharge = duty.claim() == Claim.PULLER && (isPulling() || !hasRival);
     var neighbour =
         isInCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers, ownTurn, nowNanos);
+    if (duty.claim() != Claim.PULLER) reassembly.leave();
     takeover.review(duty.claim() == Claim.PULLER, peers, nowNanos);
     handoff.expect(isInCharge && takeover.isSure(), peers, nowNanos);
     noteSides(peers, nowNanos);

@@ -222,6 +222,7 @@ public final class Puller {
     // A backlog is spread by what each link has room for, and not in fixed shares.
     var parent = presentParent();
     stripes.chooseHelpers(mayPull && parent != null && isLive(parent) ? parent : null, nowNanos);
+    if (mayPull && parent != null && localLane.hasBacklog(nowNanos)) paceLink(parent, nowNanos);
     if (!mayPull) for (var source : sources.all()) source.withdrawStripes(nowNanos);
   }
 
@@ -413,7 +414,8 @@ public final class Puller {
   }
 
   private void order(RemoteSource source, ParentSubscription subscription, long nowNanos) {
-    long roomBytes = windowBytes(source) - reassembly.heldBytesBefore(subscription.next());
+    long roomBytes =
+        windowBytes(source, nowNanos) - reassembly.heldBytesBefore(subscription.next());
     long skipRate = repairs.skipRate(source, nowNanos);
     var order =
         subscription.order(
@@ -433,11 +435,25 @@ public final class Puller {
   }
 
   /** Receiving costs the hosts too, so it asks only for what the pace will soon let it store. */
-  private long windowBytes(RemoteSource source) {
+  private long windowBytes(RemoteSource source, long nowNanos) {
     if (isLive(source)) return reassembly.window().bytes();
-    long laneRate = source.advert() instanceof Advert advert ? advert.rate() : 0;
     long nanos = source.link().roundTripNanos() + RelayTiming.POLL_NANOS;
-    return Math.min(reassembly.window().bytes(), context.pace().passesWithin(nanos, laneRate));
+    long rate = wantedRate(source, nowNanos);
+    return Math.min(reassembly.window().bytes(), (long) ((double) rate * (double) nanos / 1e9));
+  }
+
+  /** Credit alone would bring a backlog in bursts, at whatever rate the link has. */
+  private void paceLink(RemoteSource parent, long nowNanos) {
+    long spareRate = wantedRate(parent, nowNanos) - laneRate(parent);
+    parent.link().wantBacklog(localLane.id(), spareRate, nowNanos);
+  }
+
+  private long wantedRate(RemoteSource source, long nowNanos) {
+    return reassembly.gate().wantedRate(laneRate(source), localLane.weight(), nowNanos);
+  }
+
+  private static long laneRate(RemoteSource source) {
+    return source.advert() instanceof Advert advert ? advert.rate() : 0;
   }
 
   private void writeOff(RemoteSource source, long nowNanos) {

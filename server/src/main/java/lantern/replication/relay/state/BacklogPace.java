@@ -7,173 +7,208 @@ import lantern.base.meter.RecentRate;
 import lantern.replication.relay.message.RelayTiming;
 
 /**
- * Gives backlogs what live work leaves of this region's hosts. Every stream may move a little
- * faster than its lane was written, for free. Beyond that, all of a replica's streams share one
- * rate, whether they bring a backlog into the region or read one from the disk for another replica.
- *
- * <p>As in LEDBAT, the rate steers a delay towards a target. The delay is a {@link RoundTrips round
- * trip} to the neighbours, which waits for the same processors and networks as a commit does.
+ * Gives backlogs what live work leaves of this region's hosts. A backlog moves one <b>step</b> of
+ * its lane's time, and then waits for a {@link RoundTrips round trip} to the neighbours. That call
+ * queues behind the step for the same processors and networks as a commit does. So however slow the
+ * hosts are, live work waits for about one step, and quick hosts are never held back.
  */
 public final class BacklogPace {
   /** A stream this much faster than real time is never held back, so every backlog shrinks. */
   private static final double FREE_SPEED = 1.25;
 
-  /** No stream saves up more time than this, or waits longer for one entry. */
+  /** No stream saves up more time than this, and no entry counts for more. */
   private static final long HORIZON_NANOS = MILLISECONDS.toNanos(500);
 
-  /** An unused rate is kept this long, which outlasts a wait for lost pieces. */
-  private static final long FORGET_NANOS = MILLISECONDS.toNanos(3000);
-
-  /** In bytes a second. The rate starts at the most, so a backlog waits only once hosts queue. */
-  private static final double MAX_RATE = 100e6;
-
-  private static final double MIN_RATE = 16e3;
+  private static final long STEP_NANOS = MILLISECONDS.toNanos(150);
 
   /**
-   * The target is a margin more than twice the round trip that backlogs have no part in. A wait for
-   * a processor, unlike a network's queue, does not end when one backlog stops. So a host that
-   * stalls has a wider margin, and the more so the slower its backlogs go.
+   * A call also waits behind other threads, and a shorter step would not end that wait. So a step
+   * grows by this much, times the share of the time that the core thread waits for a processor.
    */
-  private static final double MAX_MARGIN_NANOS = 80e6;
+  private static final long WAITING_STEP_NANOS = MILLISECONDS.toNanos(800);
 
-  private static final double MIN_MARGIN_NANOS = 15e6;
+  private static final long LONGEST_STEP_NANOS = MILLISECONDS.toNanos(1200);
 
-  /** A call waits for a processor to be sent, to be answered, and for its answer to be read. */
-  private static final int WAITS_PER_TRIP = 3;
+  /** A backlog is first asked for at this speed, and then at so many times what has passed. */
+  private static final int FIRST_SPEED = 4;
 
-  /** With no delay the rate doubles in this time. It falls up to twice as fast. */
-  private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(500);
+  private static final int GROWTH = 3;
 
-  private static final double CALM_MEMORY_NANOS = 5e9;
+  /** In bytes a second, for each eighth of a home. A quiet lane may still have a backlog. */
+  private static final long FIRST_RATE = 125_000;
 
-  private final RecentRate free = new RecentRate(DOUBLING_NANOS / 2);
-  private final RecentRate paid = new RecentRate(DOUBLING_NANOS / 2);
-  private double rate = MAX_RATE;
-  private double calmNanos;
-  private double marginNanos = MIN_MARGIN_NANOS;
-  private double lateNanos;
-  private long lastTripNanos;
-  private long inUseUntilNanos = Long.MIN_VALUE;
-  private long spentUntilNanos;
+  /** A step of a quiet lane still has this much. */
+  private static final long MIN_STEP_BYTES = 4 << 10;
+
+  /** A step of a snapshot's heads, which were written at no speed. */
+  private static final long HEADS_STEP_BYTES = 256 << 10;
+
+  /** In bytes a second, for all that is read from the disk for other replicas. */
+  private static final long MAX_READ_RATE = 100_000_000;
+
+  private static final int TRIPS_IN_MEAN = 4;
+
+  private boolean isAwaited;
+  private long awaitedSinceNanos;
+  private long trips;
+  private long meanTripNanos;
+  private double waitingShare;
+  private long meanLagNanos;
   private long readUntilNanos = Long.MIN_VALUE;
-  private long steeredAtNanos;
 
   public BacklogPace(long nowNanos) {
-    this.spentUntilNanos = nowNanos;
-    this.steeredAtNanos = nowNanos;
+    this.awaitedSinceNanos = nowNanos;
   }
 
-  /** At most how much of a lane that grows at this rate would now pass in so long. */
-  public long passesWithin(long nanos, long laneRate) {
-    return (long) ((FREE_SPEED * (double) laneRate + rate) * (double) nanos / 1e9);
+  /**
+   * @param waitingShare of the time, for which the core thread has lately waited for a processor
+   * @param meanLagNanos of the other homes' lanes that this replica keeps
+   */
+  public void follow(double waitingShare, long meanLagNanos) {
+    this.waitingShare = waitingShare;
+    this.meanLagNanos = meanLagNanos;
   }
 
-  /** Call it every tick, with how late that came. It remembers the worst of the last seconds. */
-  public void noteLateness(long nanos) {
-    lateNanos =
-        Math.max((double) nanos, lateNanos * (1 - RelayTiming.TICK_NANOS / CALM_MEMORY_NANOS));
+  /** Whether some stream has finished its step. */
+  boolean awaitsRoundTrip() {
+    return isAwaited;
   }
 
-  /** Whether some stream has lately gone faster than is free. */
-  boolean isInUse(long nowNanos) {
-    return nowNanos < inUseUntilNanos;
+  void noteRoundTrip(long nowNanos) {
+    isAwaited = false;
+    trips++;
+    meanTripNanos += (nowNanos - awaitedSinceNanos - meanTripNanos) / TRIPS_IN_MEAN;
   }
 
-  /** While answers are overdue, backlogs stop. So no guess at the rate can build a long queue. */
-  void noteUnanswered(long ageNanos, long nowNanos) {
-    if ((double) ageNanos > 2 * targetNanos())
-      spentUntilNanos = Math.max(spentUntilNanos, nowNanos + RelayTiming.TICK_NANOS);
+  private void await(long nowNanos) {
+    if (!isAwaited) awaitedSinceNanos = nowNanos;
+    isAwaited = true;
   }
 
-  /** One long round trip may be a pause, so only the shorter of two counts. */
-  void steer(long tripNanos, long nowNanos) {
-    double standingNanos = (double) Math.min(tripNanos, lastTripNanos);
-    double elapsedNanos = (double) (nowNanos - steeredAtNanos);
-    lastTripNanos = tripNanos;
-    steeredAtNanos = nowNanos;
-
-    fitMargin(elapsedNanos, nowNanos);
-    double delayNanos = Math.min(standingNanos, 3 * targetNanos());
-    double room = 1 - delayNanos / targetNanos();
-    double trifle = Math.clamp(free.perSecond(nowNanos) / 8, MIN_RATE, MAX_RATE);
-    // A delay that stays while backlogs take next to nothing is not their doing.
-    if (paid.perSecond(nowNanos) < 2 * trifle)
-      calmNanos -= (delayNanos - calmNanos) * Math.expm1(-elapsedNanos / CALM_MEMORY_NANOS);
-
-    // A chance delay must not leave a lane that has one lost piece behind it with no rate at all.
-    double used = Math.max(paid.perSecond(nowNanos), Math.max(trifle, free.perSecond(nowNanos)));
-    if (room < 0) rate = Math.min(rate, used);
-    double doublings = Math.min(1, elapsedNanos / DOUBLING_NANOS);
-    // What is added evens out the speeds of replicas that fill the same queues.
-    double next = rate * Math.pow(2, room * doublings) + trifle * doublings;
-    // A rate that rose unused would let all that waits behind a lost piece through at once.
-    if (rate > 2 * used) next = Math.min(next, rate);
-    rate = isInUse(nowNanos) ? Math.clamp(next, trifle, MAX_RATE) : MAX_RATE;
+  /** How long a step now waits. */
+  private long tripNanos(long nowNanos) {
+    return Math.max(1, Math.max(meanTripNanos, isAwaited ? nowNanos - awaitedSinceNanos : 0));
   }
 
-  /** It starts at the least, since a backlog's first rate is only a guess. */
-  private void fitMargin(double elapsedNanos, long nowNanos) {
-    double all = Math.max(1, free.perSecond(nowNanos) + paid.perSecond(nowNanos));
-    double mostNanos = Math.min(MAX_MARGIN_NANOS, MIN_MARGIN_NANOS + WAITS_PER_TRIP * lateNanos);
-    double dueNanos = Math.min(1, 2 * free.perSecond(nowNanos) / all) * mostNanos;
-    double grownNanos = marginNanos + MIN_MARGIN_NANOS * elapsedNanos / DOUBLING_NANOS;
-    marginNanos =
-        Math.max(MIN_MARGIN_NANOS, isInUse(nowNanos) ? Math.min(dueNanos, grownNanos) : 0);
-  }
-
-  /** When a rate that is taken until some time will have carried these bytes too. */
-  private static long later(long untilNanos, long bytes, double rate, long nowNanos) {
-    long fromNanos = Math.max(untilNanos, nowNanos - RelayTiming.FAST_NANOS);
-    return Math.min(fromNanos + (long) ((double) bytes * 1e9 / rate), nowNanos + HORIZON_NANOS);
-  }
-
-  private double targetNanos() {
-    return 2 * calmNanos + marginNanos;
-  }
-
-  /** One stream's way through. Each waits for what it has spent, so streams take turns. */
+  /** One stream's way through. */
   public final class PaceGate {
-    private long freeAtNanos = Long.MIN_VALUE;
-    private long paidAtNanos = Long.MIN_VALUE;
+    private static final long NO_TRIP = -1;
+
+    private final RecentRate passed = new RecentRate(RelayTiming.POLL_NANOS);
+    private long allowedNanos = LONGEST_STEP_NANOS;
     private long clockMillis = Long.MAX_VALUE;
+    private long freeAtNanos = Long.MIN_VALUE;
 
-    /** When the next entry may pass. */
-    public long opensAtNanos() {
-      return Math.min(freeAtNanos, paidAtNanos);
+    /** Until then the round trips say how fast this stream can go. */
+    private long pacedUntilNanos = Long.MIN_VALUE;
+
+    /** The round trip that ends this step's wait. */
+    private long awaitedTrip = NO_TRIP;
+
+    private long stepNanos;
+    private long stepBytes;
+
+    /** Of the last step, in bytes for each second of the lane's time. */
+    private long writtenRate;
+
+    /** What has passed for free during the wait. It counts against the next step. */
+    private long aheadNanos;
+
+    private long aheadBytes;
+
+    /**
+     * On a host that waits for processors, a step also grows by how far the lane is behind the
+     * others, so that all finish together. A stream that is never told its lag takes the longest
+     * steps, since its reader's credit paces it too.
+     */
+    public void setLag(long nanos) {
+      double extraNanos = waitingShare * (WAITING_STEP_NANOS + Math.max(0, nanos - meanLagNanos));
+      allowedNanos = Math.min(LONGEST_STEP_NANOS, STEP_NANOS + (long) extraNanos);
     }
 
-    /** Whether the next entry may come from the disk. Even free ones keep to the most there. */
-    public boolean mayRead(long nowNanos) {
-      return nowNanos >= Math.max(opensAtNanos(), readUntilNanos);
+    /** Whether the next entry may pass. Ask only with one at hand: a refusal starts a call. */
+    public boolean isOpen(long nowNanos) {
+      beginStepIfAnswered();
+      boolean hasStepLeft = stepNanos < allowedNanos || stepBytes < MIN_STEP_BYTES;
+      return nowNanos >= freeAtNanos || goesOn(hasStepLeft, nowNanos);
     }
 
-    public void read(Entry entry, long nowNanos) {
-      readUntilNanos = later(readUntilNanos, entry.sizeBytes(), MAX_RATE, nowNanos);
-      pass(entry, nowNanos);
+    /** When the next entry may pass even if no answer comes. */
+    public long freeAtNanos() {
+      return freeAtNanos;
     }
 
     public void pass(Entry entry, long nowNanos) {
-      long stepNanos = MILLISECONDS.toNanos(entry.clockMillis() - clockMillis);
+      long nanos =
+          Math.clamp(MILLISECONDS.toNanos(entry.clockMillis() - clockMillis), 0, HORIZON_NANOS);
       clockMillis = entry.clockMillis();
-      if (nowNanos < freeAtNanos) {
-        pay(entry.sizeBytes(), nowNanos);
-      } else {
-        free.add(entry.sizeBytes(), nowNanos);
-        long costNanos = (long) (Math.clamp(stepNanos, 0, HORIZON_NANOS) / FREE_SPEED);
-        freeAtNanos = Math.max(freeAtNanos, nowNanos - HORIZON_NANOS) + costNanos;
+      passed.add(entry.sizeBytes(), nowNanos);
+      if (nowNanos >= freeAtNanos) {
+        freeAtNanos = Math.max(freeAtNanos, nowNanos - HORIZON_NANOS) + (long) (nanos / FREE_SPEED);
+        // A live stream keeps its step for a burst.
+        if (nowNanos >= pacedUntilNanos) return;
       }
+      if (awaitedTrip != NO_TRIP) {
+        aheadNanos += nanos;
+        aheadBytes += entry.sizeBytes();
+      }
+      stepNanos += nanos;
+      stepBytes += entry.sizeBytes();
     }
 
-    /** For a snapshot's heads, which were written at no speed, so that none are free. */
-    public boolean isPaidUp(long nowNanos) {
-      return nowNanos >= paidAtNanos;
+    /** As {@link #isOpen}, for an entry that must come from the disk. */
+    public boolean mayRead(long nowNanos) {
+      return nowNanos >= readUntilNanos && isOpen(nowNanos);
     }
 
-    public void pay(long bytes, long nowNanos) {
-      paid.add(bytes, nowNanos);
-      inUseUntilNanos = nowNanos + FORGET_NANOS;
-      spentUntilNanos = later(spentUntilNanos, bytes, rate, nowNanos);
-      paidAtNanos = spentUntilNanos;
+    public void read(Entry entry, long nowNanos) {
+      long fromNanos = Math.max(readUntilNanos, nowNanos - RelayTiming.FAST_NANOS);
+      readUntilNanos = fromNanos + entry.sizeBytes() * 1_000_000_000L / MAX_READ_RATE;
+      pass(entry, nowNanos);
+    }
+
+    /** As {@link #isOpen}, for a piece of a snapshot's heads. */
+    public boolean mayPassHeads(long nowNanos) {
+      beginStepIfAnswered();
+      return goesOn(stepBytes < HEADS_STEP_BYTES, nowNanos);
+    }
+
+    public void passHeads(int bytes) {
+      stepBytes += bytes;
+    }
+
+    /**
+     * How fast to ask for the backlog, in bytes a second.
+     *
+     * @param laneRate how fast the lane grows now. The backlog may have been written faster
+     * @param weight see {@link LocalLane#weight}
+     */
+    public long wantedRate(long laneRate, int weight, long nowNanos) {
+      long firstRate = Math.max(FIRST_SPEED * laneRate, weight * FIRST_RATE);
+      double rate = Math.max((double) firstRate, GROWTH * passed.perSecond(nowNanos));
+      if (nowNanos < pacedUntilNanos) {
+        double speed = Math.max(FREE_SPEED, (double) allowedNanos / (double) tripNanos(nowNanos));
+        rate = Math.min(rate, speed * (double) Math.max(laneRate, writtenRate));
+      }
+      return Math.max(FIRST_RATE, (long) rate);
+    }
+
+    private boolean goesOn(boolean hasStepLeft, long nowNanos) {
+      if (hasStepLeft) return true;
+      if (awaitedTrip == NO_TRIP) awaitedTrip = trips + 1;
+      pacedUntilNanos = nowNanos + 2 * RelayTiming.LEASE_NANOS;
+      await(nowNanos);
+      return false;
+    }
+
+    private void beginStepIfAnswered() {
+      if (awaitedTrip == NO_TRIP || trips < awaitedTrip) return;
+      awaitedTrip = NO_TRIP;
+      writtenRate = (long) (stepBytes * 1e9 / (double) Math.max(stepNanos, STEP_NANOS));
+      stepNanos = aheadNanos;
+      stepBytes = aheadBytes;
+      aheadBytes = 0;
+      aheadNanos = 0;
     }
   }
 }

@@ -27,6 +27,9 @@ public final class LocalLane {
     REPLACED
   }
 
+  /** Less lag than this may be a burst, or one lost piece. */
+  public static final long BACKLOG_NANOS = MILLISECONDS.toNanos(3000);
+
   private static final long LEADERLESS_NANOS = MILLISECONDS.toNanos(1500);
 
   private final Lane lane;
@@ -36,6 +39,7 @@ public final class LocalLane {
   private final UnappliedEntries unapplied;
   private long fedAtNanos;
   private boolean disputed;
+  private boolean isAwaited;
   private long subscriptions;
   private LogId installed = Entry.NONE.logId();
 
@@ -109,9 +113,17 @@ public final class LocalLane {
     if (!isHome()) unapplied.add(entry);
   }
 
-  /** Whether the index has so much left to apply that storing more would only slow it down. */
+  /**
+   * Whether the index has so much left to apply that storing more would only slow it down. One slow
+   * index must not hold back the neighbours that could take more.
+   */
   public boolean waitsForIndex() {
-    return unapplied.areTooMany();
+    return unapplied.areTooMany() && !isAwaited;
+  }
+
+  /** Says whether most of the neighbours that copy the lane from here have stored nearly all. */
+  public void setAwaited(boolean isAwaited) {
+    this.isAwaited = isAwaited;
   }
 
   /** Whether another copy goes further. It may yet be of another history; its sender checks. */
@@ -186,6 +198,15 @@ public final class LocalLane {
   /** Notes that a way from a working home was open at this time, however long its queues. */
   public void fedAt(long nanos) {
     fedAtNanos = Math.max(fedAtNanos, nanos);
+  }
+
+  /** How far behind its home this copy may be. It is zero until something has vouched for it. */
+  public long lagNanos(long nowNanos) {
+    return nowNanos - lane.asOfNanos().orElse(nowNanos);
+  }
+
+  public boolean hasBacklog(long nowNanos) {
+    return lagNanos(nowNanos) > BACKLOG_NANOS;
   }
 
   public long unfedNanos(long nowNanos) {
