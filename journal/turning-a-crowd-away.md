@@ -60,6 +60,7 @@ The cost is 3 to 15 more dials from each client at the start of an outage. It wa
 ## Wrong guesses
 
 - **That a replica should report its own wait.** One that has just refused its surplus then seems to have room, and its neighbours refuse down to that. On a crowded machine, three replicas refused 42,000 times for 16,500 viewers. The report now counts those just refused, the limit has a quarter of slack, and of two middle neighbours the slower counts.
+- **That a lone replica could keep the old limit of 5 s.** Once the generator looked like a browser, one on a crowded machine refused 9,300 times for 5,500 viewers, who had nowhere else to go. It now keeps them all, for up to 8 s.
 - **That any browser dials again.** A stand-in server cut each handshake off. Chromium's `EventSource` returned every 3 s. Firefox's tried ten times within 70 ms, and gave up for good, whether it got a reset or a FIN. Its WebSocket's hello has the same extensions, so no socket of Firefox is refused: it starts next instead. Safari was not tried.
 
 ## What is left

@@ -36,7 +36,9 @@ final class Lobby<T> {
   /** Nobody is sent away to save a shorter wait, nor before the others can have told of theirs. */
   private static final long BRIEF_NANOS = SECONDS.toNanos(1);
 
-  /** While nothing is known of other replicas. It is half of what a page allows for opening. */
+  /**
+   * For a gateway, which knows nothing of the others. It is half of what a page allows for opening.
+   */
   private static final long VIEWERS_BLIND_NANOS = SECONDS.toNanos(5);
 
   /** A line of no more than this is no crowd, however slowly it moves. */
@@ -89,7 +91,7 @@ final class Lobby<T> {
     return viewers.isEmpty() && others.isEmpty() && spared.isEmpty();
   }
 
-  /** Takes the {@link #waitNanos} that most other replicas can offer, if they have said. */
+  /** Takes the {@link #waitNanos} that most other replicas can offer, if that is known. */
   void compareWith(OptionalLong elsewhereNanos) {
     this.elsewhereNanos = elsewhereNanos;
   }

@@ -208,8 +208,8 @@ public final class Health implements Endpoint {
     lobbyNanos = waitNanos;
   }
 
-  /** The same figure at most of its neighbours, if they have said. */
-  public OptionalLong lobbyNanosElsewhere() {
+  /** The same figure at most of its neighbours. It is endless unless they have said. */
+  public long lobbyNanosElsewhere() {
     return neighbours.lobbyNanos();
   }
 

@@ -126,18 +126,17 @@ final class Neighbours {
   }
 
   /**
-   * Most neighbours that take clients start a new socket within this time. Empty if there is none,
-   * or half have not said.
+   * Most neighbours that take clients start a new socket within this time. It is endless if there
+   * is none, or half have not said.
    */
-  OptionalLong lobbyNanos() {
+  long lobbyNanos() {
     long[] sorted =
         heard.values().stream()
             .filter(it -> it.state() == State.WELL || it.state() == State.SICK)
             .mapToLong(HealthBeat::lobbyNanos)
             .sorted()
             .toArray();
-    long median = sorted.length == 0 ? Waits.UNKNOWN : sorted[sorted.length / 2];
-    return median == Waits.UNKNOWN ? OptionalLong.empty() : OptionalLong.of(median);
+    return sorted.length == 0 ? Waits.UNKNOWN : sorted[sorted.length / 2];
   }
 
   /** Grows whenever a neighbour comes or goes, or its state or its duties change. */

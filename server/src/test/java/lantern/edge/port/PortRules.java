@@ -27,8 +27,8 @@ public final class PortRules {
       lobby.add(socket, true, nowNanos);
     }
 
-    public void compareWith(OptionalLong elsewhereNanos) {
-      lobby.compareWith(elsewhereNanos);
+    public void compareWith(long elsewhereNanos) {
+      lobby.compareWith(OptionalLong.of(elsewhereNanos));
     }
 
     public void giveWay(long liveWaitNanos) {

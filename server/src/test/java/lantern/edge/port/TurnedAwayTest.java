@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import lantern.base.access.Grant;
@@ -31,7 +30,7 @@ class TurnedAwayTest {
 
   TurnedAwayTest() throws IOException {
     port.grants.put("user", Grant.EVERYTHING);
-    port.gateway.compareLobbyWith(() -> OptionalLong.of(0));
+    port.gateway.compareLobbyWith(() -> 0);
   }
 
   @Test

@@ -3,7 +3,6 @@ package lantern.replication.health;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.health.HealthBeat.State;
@@ -18,7 +17,7 @@ class LobbyReportsTest {
     hear(0, State.WELL, 9);
     hear(1, State.SICK, 1);
     hear(2, State.WELL, 4);
-    assertEquals(OptionalLong.of(4), neighbours.lobbyNanos());
+    assertEquals(4, neighbours.lobbyNanos());
   }
 
   @Test
@@ -26,15 +25,15 @@ class LobbyReportsTest {
     hear(0, State.WELL, 9);
     hear(1, State.AWAY, 0);
     hear(2, State.BEHIND, 0);
-    assertEquals(OptionalLong.of(9), neighbours.lobbyNanos());
+    assertEquals(9, neighbours.lobbyNanos());
   }
 
   @Test
-  void nothingIsKnownAloneOrAmongOlderReleases() {
-    assertEquals(OptionalLong.empty(), neighbours.lobbyNanos());
+  void nobodyHasRoomForOneThatIsAloneOrAmongOlderReleases() {
+    assertEquals(Waits.UNKNOWN, neighbours.lobbyNanos());
     hear(0, State.WELL, 0);
     hear(1, State.WELL, Waits.UNKNOWN);
-    assertEquals(OptionalLong.empty(), neighbours.lobbyNanos());
+    assertEquals(Waits.UNKNOWN, neighbours.lobbyNanos());
   }
 
   private void hear(int index, State state, long lobbyNanos) {

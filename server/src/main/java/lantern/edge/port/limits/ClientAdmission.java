@@ -75,7 +75,7 @@ public final class ClientAdmission {
 
   public volatile Supplier<Dismissals> dismissals = () -> Dismissals.NONE;
 
-  /** How long a new socket waits at most other replicas, if they have said. */
+  /** How long a new socket waits at most other replicas. A gateway does not know. */
   public volatile Supplier<OptionalLong> lobbyWaitElsewhere = OptionalLong::empty;
 
   /** While this holds, no subscriber may stay. */
