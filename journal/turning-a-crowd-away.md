@@ -26,7 +26,7 @@ Those who stayed had a p99 of 1.3 s. The lobby gave way to live events only once
 | Refuse, and stop if they only come back | Not built. Once every replica is over the limit, the slow one stops too |
 | Whoever would start clearly sooner at most neighbours | Chosen. It costs one number in the heartbeat |
 
-`RegionStormTest` is a model of that: a balancer that takes the emptier of two, paces that wander by 30%, late news, and a refusal that costs an eighth of a return, which is a guess. Each cell is the seconds until 99.9% have started, and the refusals for every 100 viewers.
+`RegionStormTest` is a model of that: a balancer that takes the emptier of two, paces that wander by 30%, late news, and a refusal that costs an eighth of a return. On one machine it took about a fiftieth. Each cell is the seconds until 99.9% have started, and the refusals for every 100 viewers.
 
 | Replicas; returns a second | Least | Never refuse | First version | As built |
 |---|---|---|---|---|
