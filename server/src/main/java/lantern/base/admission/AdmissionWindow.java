@@ -16,10 +16,9 @@ final class AdmissionWindow {
   /** No publish waits at a door for longer, so that its refusal comes within a second. */
   static final long PATIENCE_NANOS = MILLISECONDS.toNanos(700);
 
-  /** The least slack. A slower home's is a part of its base, so that its window grows as fast. */
+  /** The least slack. A slower home's is its base, so that its window grows as fast. */
   static final long SLACK_NANOS = MILLISECONDS.toNanos(40);
 
-  private static final long SLACK_BESIDE_THE_LIGHT_NANOS = MILLISECONDS.toNanos(10);
   private static final long CALM_SLACK_NANOS = MILLISECONDS.toNanos(120);
 
   /** Every door's floor stands in the home's queue. It evens out the doors' shares. */
@@ -33,6 +32,8 @@ final class AdmissionWindow {
   /** The window while no queue is reported: before any answer, and with leaders of 0.7.0. */
   private static final long FIXED_BYTES = 2560 << 10;
 
+  private static final long COLD_NANOS = MILLISECONDS.toNanos(200);
+
   /** An overloaded door lets in no more than the home should write well before its deadline. */
   private static final long IN_TIME_NANOS = MILLISECONDS.toNanos(2000);
 
@@ -42,7 +43,7 @@ final class AdmissionWindow {
   /** So many bytes stored make up for one refused. Else an overload's short line would renew it. */
   private static final int STORED_PER_REFUSED = 8;
 
-  /** Averages span what is inside, or what is stored in this time if that is more. */
+  /** Averages span what is inside, or what is stored in this time, but at most about a second. */
   private static final long AVERAGED_NANOS = MILLISECONDS.toNanos(50);
 
   /**
@@ -97,16 +98,20 @@ final class AdmissionWindow {
     return insideBytes <= bytes(0, slackNanos(SLACK_NANOS) / 2);
   }
 
-  /** A flood has the least slack, since light projects wait in its queue. */
+  /** A flood has half the slack or less, since light projects wait in its queue. */
   boolean hasRoomBesideTheLight(long nowNanos) {
     return isOverloaded(nowNanos) && shortfall.isFlooded(nowNanos)
-        ? insideBytes < bytes(floorBytes(), slackNanos(SLACK_BESIDE_THE_LIGHT_NANOS))
+        ? insideBytes < bytes(floorBytes(), slackNanos(SLACK_NANOS / 2) / 2)
         : hasRoom(nowNanos);
   }
 
-  /** Those who could not fill the home need not wait for a flood's bytes, however slow it is. */
-  boolean hasRoomForTheLight(long lightBytes) {
-    return lightBytes < calmBytes() + (long) (shortfall.usualRate() * IN_TIME_NANOS);
+  /**
+   * Those who could not fill the home need not wait for a flood's bytes, however slow it is.
+   *
+   * @param lightRate what they offer, in bytes a nanosecond
+   */
+  boolean hasRoomForTheLight(long lightBytes, double lightRate) {
+    return lightBytes < calmBytes() + (long) (lightRate * IN_TIME_NANOS);
   }
 
   /** An overloaded home's line holds the least slack of work. */
@@ -126,6 +131,11 @@ final class AdmissionWindow {
   /** Answers are slow for no queue's fault, so the window needs a waiter's patience to grow. */
   boolean hasLongBase() {
     return baseNanos > PATIENCE_NANOS / 2;
+  }
+
+  /** The home stores less than it usually does, under a load that it usually takes. */
+  boolean isHomeSlow(long nowNanos) {
+    return !shortfall.isFlooded(nowNanos) && shortfall.excusedBytes(nowNanos) > CALM_FLOOR_BYTES;
   }
 
   boolean isOverloaded(long nowNanos) {
@@ -175,11 +185,10 @@ final class AdmissionWindow {
   void noteStored(long bytes, Entry entry, int queuedMillis, long nowNanos) {
     long tookNanos = Math.max(1, nowNanos - entry.atNanos);
     boolean isFirst = storedBytes == 0;
-    // A slow first answer may be a cold home's, whose rate says nothing yet.
-    if (isFirst && tookNanos > CALM_SLACK_NANOS) fixedThroughBytes = FIXED_BYTES;
     storedBytes += bytes;
     long spanBytes = Math.max(insideBytes + bytes, bytesStoredIn(AVERAGED_NANOS));
-    double weight = isFirst ? 1 : bytes / (2.0 * spanBytes);
+    double sinceSeconds = Math.min(0.25, (nowNanos - shortfall.movedAtNanos()) / 1e9);
+    double weight = isFirst ? 1 : Math.max(bytes / (2.0 * spanBytes), sinceSeconds);
     rate += weight * ((double) (storedBytes - entry.storedBytes) / tookNanos - rate);
     answerNanos += (long) (weight * (tookNanos - answerNanos));
     requestBytes += (long) (weight * (bytes - requestBytes));
@@ -188,20 +197,21 @@ final class AdmissionWindow {
       baseNanos += (long) (weight * (Math.clamp(unqueuedNanos, 0, tookNanos) - baseNanos));
       reportedAtBytes = storedBytes;
     }
+    // A slow first answer may be a cold home's, whose rate says nothing yet.
+    if (isFirst && baseNanos > COLD_NANOS) fixedThroughBytes = FIXED_BYTES;
     allowedRefusedBytes =
         Math.min(
             allowedRefusedBytes + bytes / STORED_PER_REFUSED,
             bytesStoredIn(OVERLOAD_NANOS) / STORED_PER_REFUSED);
-    shortfall.learn(isOverloaded(nowNanos), answerNanos - baseNanos > SLACK_NANOS, nowNanos);
+    boolean hasQueue = Math.max(answerNanos, tookNanos) - baseNanos > SLACK_NANOS;
+    shortfall.learn(isOverloaded(nowNanos), hasQueue, nowNanos);
     long usualBytes = (long) (shortfall.usualRate() * baseNanos);
     shortfall.noteStored(bytes, Math.max(0, insideBytes + bytes - usualBytes), nowNanos);
   }
 
   private long calmBytes() {
     long bytes =
-        bytes(
-            isAbroad ? CALM_FLOOR_ABROAD_BYTES : CALM_FLOOR_BYTES,
-            Math.clamp(baseNanos, CALM_SLACK_NANOS, PATIENCE_NANOS));
+        bytes(isAbroad ? CALM_FLOOR_ABROAD_BYTES : CALM_FLOOR_BYTES, slackNanos(CALM_SLACK_NANOS));
     return storedBytes < fixedThroughBytes ? Math.max(FIXED_BYTES, bytes) : bytes;
   }
 
@@ -212,11 +222,11 @@ final class AdmissionWindow {
 
   /** A request waits for the slowest of its lanes, so with one at a time the others would idle. */
   private long floorBytes() {
-    return Math.min(FLOOR_BYTES + 2 * requestBytes, CALM_FLOOR_BYTES);
+    return Math.clamp(3 * requestBytes, FLOOR_BYTES, CALM_FLOOR_BYTES);
   }
 
   private long slackNanos(long leastNanos) {
-    return Math.clamp(baseNanos / 2, leastNanos, PATIENCE_NANOS);
+    return Math.clamp(baseNanos, leastNanos, PATIENCE_NANOS);
   }
 
   private long bytesStoredIn(long nanos) {

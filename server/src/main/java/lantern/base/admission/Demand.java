@@ -84,6 +84,11 @@ final class Demand {
     return account.isMixed && account.offered < mostOffered / 2;
   }
 
+  /** What light parties offer, in bytes a nanosecond. A count spans one to two half-lives. */
+  double lightRate() {
+    return offeredByTheLight / (1.5 * HALF_LIFE_NANOS);
+  }
+
   boolean hasLight() {
     return offeredByTheLight > 0 && offeredByTheLight < admittedInAll;
   }

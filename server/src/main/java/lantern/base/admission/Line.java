@@ -156,6 +156,7 @@ final class Line {
     if (waitedNanos > patienceNanos) return true;
     boolean wouldBeLate =
         !window.hasLongBase()
+            && !window.isHomeSlow(nowNanos)
             && waitedNanos > LEAST_PATIENCE_NANOS
             && waitedNanos + window.expectedNanos() > ANSWER_NANOS;
     return (wouldBeLate || isShort(nowNanos)) && !demand.isLight(demand.of(waiter.party));
@@ -163,7 +164,9 @@ final class Line {
 
   /** Each first attempt that is refused is retried for seconds, so those that fit may wait. */
   private boolean isShort(long nowNanos) {
-    return window.isOverloaded(nowNanos) && !demand.doFirstAttemptsFit();
+    return window.isOverloaded(nowNanos)
+        && !window.isHomeSlow(nowNanos)
+        && !demand.doFirstAttemptsFit();
   }
 
   private boolean hasRoomForRetries(long nowNanos) {
@@ -172,7 +175,8 @@ final class Line {
 
   private boolean hasRoomFor(Party party, long nowNanos) {
     if (!demand.isLight(demand.of(party))) return hasRoomForAnyone(nowNanos);
-    return window.hasRoomForTheLight(insideLightBytes) || window.hasRoom(nowNanos);
+    return window.hasRoomForTheLight(insideLightBytes, demand.lightRate())
+        || window.hasRoom(nowNanos);
   }
 
   private boolean hasRoomForAnyone(long nowNanos) {

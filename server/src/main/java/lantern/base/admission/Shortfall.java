@@ -12,11 +12,15 @@ final class Shortfall {
   /** A door may get several times its load meanwhile, from the clients of replicas that died. */
   private static final int TIMES = 3;
 
+  private static final int OVERLOADED_TIMES = 2;
+
   /** A door is flooded once it has been offered so long a stretch of its usual load beyond that. */
   private static final long SURGE_NANOS = MILLISECONDS.toNanos(300);
 
   /** So that a burst is soon forgotten. */
   private static final long SURGE_MAX_NANOS = MILLISECONDS.toNanos(800);
+
+  private static final long LULL_MAX_NANOS = MILLISECONDS.toNanos(3000);
 
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(500);
 
@@ -29,9 +33,12 @@ final class Shortfall {
   /** In bytes stored a nanosecond. */
   private double usualRate;
 
+  private int floodTimes = TIMES;
   private long offeredAtNanos;
 
-  /** What has been offered beyond {@link #TIMES} the usual rate. */
+  /**
+   * What has been offered beyond {@link #floodTimes} the usual rate, less what a lull kept back.
+   */
   private long surgeBytes;
 
   private long periodSinceNanos;
@@ -53,12 +60,18 @@ final class Shortfall {
     movedAtNanos = periodSinceNanos = offeredAtNanos = nowNanos;
   }
 
+  long movedAtNanos() {
+    return movedAtNanos;
+  }
+
   double usualRate() {
     return usualRate;
   }
 
   /** Refused retries do not count, since refusals cause them. */
   void noteOffered(long bytes, long nowNanos) {
+    long lullNanos = Math.min(nowNanos - offeredAtNanos, LULL_MAX_NANOS);
+    if (lullNanos > SURGE_NANOS) surgeBytes = -(long) (usualRate * lullNanos);
     surgeBytes = Math.min(surgeBytes(nowNanos) + bytes, (long) (usualRate * SURGE_MAX_NANOS));
     offeredAtNanos = nowNanos;
   }
@@ -78,12 +91,17 @@ final class Shortfall {
    */
   void learn(boolean isOverloaded, boolean hasQueue, long nowNanos) {
     if (isOverloaded) heldBytes = 0;
+    floodTimes = isOverloaded ? OVERLOADED_TIMES : TIMES;
     long nanos = nowNanos - periodSinceNanos;
+    // The home may turn slow before a new load's first period is over.
+    if (!isOverloaded && !hasQueue)
+      usualRate = Math.max(usualRate, 0.5 * periodBytes / Math.max(nanos, PERIOD_NANOS / 2));
     if (nanos < PERIOD_NANOS) return;
     double rate = (double) periodBytes / nanos;
-    if (isOverloaded) rate = Math.min(usualRate, USUAL_PART * rate);
+    if (isOverloaded) rate = rate < usualRate ? USUAL_PART * rate : usualRate;
     double weight = Math.min(1, nanos / MEMORY_NANOS);
-    usualRate += (rate - usualRate) * (rate > usualRate && !hasQueue ? 0.5 : weight);
+    boolean isCertain = isOverloaded ? isFlooded(nowNanos) : rate > usualRate && !hasQueue;
+    usualRate += (rate - usualRate) * (isCertain ? 0.5 : weight);
     heldBytes -= (long) (heldBytes * weight);
     periodSinceNanos = nowNanos;
     periodBytes = 0;
@@ -115,7 +133,8 @@ final class Shortfall {
   }
 
   private long surgeBytes(long nowNanos) {
-    return Math.max(0, surgeBytes - (long) (TIMES * usualRate * (nowNanos - offeredAtNanos)));
+    if (surgeBytes < 0) return surgeBytes;
+    return Math.max(0, surgeBytes - (long) (floodTimes * usualRate * (nowNanos - offeredAtNanos)));
   }
 
   private long shortBytes(long nowNanos) {
