@@ -28,7 +28,6 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | The console's full egress and false "no link", and a hung start in `lantern dev` | The first showed for 3 s on nine replicas, after 37 s of load. The others were seen once | The first did not show on three replicas, or in three simulated seeds. The last probably needs a reused pid |
 | [A rolling restart fails publishes on starved hosts](bugs/cold-neighbours-fail-a-rollout.md) | Two runs of `scripts/operations-run` on four cores | Its scenario failed only by chance |
 | [A doubted certificate](bugs/status-doubts-a-working-certificate.md) | A model's run on real processes | The same files are an outage if clients trust the new authority, and no replica can tell |
-| [An abandoned replacement's last seconds](bugs/unheard-home-is-not-fenced.md) | It is what that fix left, by reading | No test has been written yet |
 | A busy host that is taken for starved, a frozen forwarder, the runs of 58ba072e, a feed in a large region, a lane that is shut out, and two capped links | [The region of 40](where-the-time-goes.md), [feeds](feeds.md), [a flow that is shut out](a-flow-that-is-shut-out.md) | They are from benchmarks, or were read. No marked test has been written yet |
 
 ## Tests that show less than was seen

@@ -2,6 +2,8 @@
 
 import { deepEqual, equal, match, notEqual } from 'node:assert/strict';
 import { once } from 'node:events';
+import { existsSync, readFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { test } from 'node:test';
 import WebSocket from 'ws';
 import { docsExample, until } from './cluster.ts';
@@ -69,4 +71,39 @@ test('the old machines of a replaced home are fenced when they return', async (t
     await machines.start(OLD, { config: 'old.yaml' });
     await assertServesNobody(OLD);
   });
+});
+
+// It reaches only a region that was away, and has merely been told of the right one.
+test('a replacement that was given up is passed no publish, while the right one is down', async (t) => {
+  const [GIVEN_UP, AWAY] = ['lisbon-1.given-up', 'oregon-1'];
+  const [NOT_FAR, NOT_AWAY] = ['sydney-1.nowhere', 'oregon-1.nowhere'];
+  const machines = await Machines.create(t, GIVEN_UP, NEW, FAR, AWAY, NOT_FAR, NOT_AWAY);
+  const form = async (config: string) =>
+    equal((await machines.run(`form --region lisbon --accept-loss --config ${config}`)).code, 0);
+  const knowsTheRightOne = (id: string) =>
+    until(`${id} knows the right one`, () => {
+      const file = join(machines.folder, id, 'fence');
+      return existsSync(file) && JSON.parse(readFileSync(file, 'utf8')).heirs.length > 0;
+    });
+  machines.configure('given-up.yaml', [GIVEN_UP, NOT_FAR, NOT_AWAY]);
+  machines.configure('lantern.yaml', [NEW, FAR, AWAY]);
+  await Promise.all([
+    machines.start(GIVEN_UP, { config: 'given-up.yaml' }),
+    machines.start(NEW),
+    machines.start(FAR, { flags: ['--form'] }),
+  ]);
+  await Promise.all([form('given-up.yaml'), form('lantern.yaml')]);
+  await knowsTheRightOne(FAR);
+  await machines.kill(NEW);
+  await machines.start(AWAY, { flags: ['--form'] });
+  await knowsTheRightOne(AWAY);
+  await until('it takes publishes', async () => (await machines.publish(AWAY)).status === 200);
+
+  machines.configure('given-up.yaml', [GIVEN_UP, NOT_FAR, AWAY]);
+
+  await until('it stands aside', async () => {
+    notEqual((await machines.publish(AWAY, 'lisbon')).status, 200);
+    return /fenced/.test(await machines.admin(GIVEN_UP, '/readyz'));
+  });
+  equal((await machines.publish(GIVEN_UP)).status, 503);
 });

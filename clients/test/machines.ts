@@ -116,11 +116,14 @@ export class Machines {
     return (await fetch(`http://${this.#address(id, 'admin')}${path}`)).text();
   }
 
-  /** Publishes to a topic of the replica's own region. */
-  async publish(id: string): Promise<{ status: number; cursor?: string; seq?: number }> {
+  /** Publishes to a topic of that home, or of the replica's own region. */
+  async publish(
+    id: string,
+    home = id.split('-')[0],
+  ): Promise<{ status: number; cursor?: string; seq?: number }> {
     const response = await fetch(`${this.client(id)}/v1/publish`, {
       method: 'POST',
-      body: JSON.stringify({ topic: `${id.split('-')[0]}/board`, data: 1 }),
+      body: JSON.stringify({ topic: `${home}/board`, data: 1 }),
     });
     return { status: response.status, ...(await response.json()) };
   }

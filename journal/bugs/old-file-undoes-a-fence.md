@@ -17,6 +17,6 @@
 
 **Test.** `ReplacedHomeTest.theFenceOutlastsARollbackOfAnotherRegionsFile`, and a mutant.
 
-**What remains,** as `old-folder-passes-for-a-backup`. An old machine that is suspect, or in a new epoch, is still taken back at an address that a replica has for the new home, as when a DNS name is pointed back at it. The marked test is `soDoOldFoldersThatHaveBegunANewEpoch`.
+**What it left** was [fixed later](old-folder-passes-for-a-backup.md). An old machine that was suspect, or in a new epoch, was still taken back at an address that a replica has for the new home, as when a DNS name is pointed back at it.
 
-**A fix that was taken out again.** Only a folder that had been opened as a copy was taken back, and the test passed. But a machine of the new home whose disk goes back, unmarked, to a snapshot from before the order is suspect and no copy. It stayed fenced until an operator acted, and its home could wait for it. Seed 95 of `columns` showed that at 58ba072e, after 260 seeds with replaced homes had not. Seed 45 of `files` failed with the same words, and was not traced. `Footing.isCopy` stays for the next try: take such a folder back, but let only a copy lead.
+**A fix that was taken out again.** Only a folder that had been opened as a copy was taken back, and the test passed. But a machine of the new home whose disk goes back, unmarked, to a snapshot from before the order is suspect and no copy. It stayed fenced until an operator acted, and its home could wait for it. Seed 95 of `columns` showed that at 58ba072e, after 260 seeds with replaced homes had not. Seed 45 of `files` failed with the same words, and was not traced.

@@ -12,10 +12,10 @@
 
 We also weighed stopping whenever one region disagrees. One stale file would then stop both homes, so any region that lists a home keeps it going.
 
-**What the first fix missed.** A region named the listed home only while it heard it. A model that tested on real processes cut that link, and the abandoned home, which had the same ids, took it. The region reset its viewers into that history, and 6 to 75 of its publishes were lost, in 7 runs of 7. A region now names a silent home too, and two of those runs were repeated with no loss. The seconds before the abandoned home is told remain, as for any old home.
+**What the first fix missed.** A region named the listed home only while it heard it. A model that tested on real processes cut that link, and the abandoned home, which had the same ids, took it. The region reset its viewers into that history, and 6 to 75 of its publishes were lost, in 7 runs of 7. A region now names a silent home too, and two of those runs were repeated with no loss. What happens before the abandoned home is told was [fixed later](abandoned-home-takes-publishes.md).
 
 Seeds 1610 and 1860 of `faults` then had a listed home stand aside just after it was formed or restored. So a silent home is named only to a caller that works, and a home has 5 s to be dialled first.
 
-Another model read the rule, and found that a sound home would stand aside for one stale file whenever the regions that list it fell silent. A replica now keeps that it was found. That has no test of its own. It also noted that a restored backup which first hears a region that missed the order must be marked again.
+Another model read the rule, and found that a sound home would stand aside for one stale file whenever the regions that list it fell silent. A replica now keeps that it was found. `aHomeThatWasFoundGoesOnWhileOnlyAStaleRegionIsInReach` tests that. It also noted that a restored backup which first hears a region that missed the order must be marked again.
 
 **Tests.** `alsoWhileItsSuccessorIsSilent`, `ReplacedHomeTest.aReplacementThatNoRegionEverSawIsFencedOnceItIsReplaced` and `aHomeThatStoodAsideForAStaleFileGoesOnOnceThatIsPutRight`. The last sets `isMissingFromFiles`, which lets `FenceJudge` accept that the newest home stands aside. No random world sets it.

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -329,10 +330,18 @@ public final class Fence implements Endpoint {
   private long successorFor(Call call, Region theirs) {
     if (successors.get(theirs) instanceof Long working) return working;
     var caller = call.heard == null ? Holding.EMPTY : call.heard.holding();
-    long silent = memory.present(theirs).map(Sighting::tenure).orElse(0L);
-    if (!caller.works() || !memory.isHeir(silent) || !topology.has(theirs)) return 0;
-    boolean isListed = topology.replicas(theirs).stream().anyMatch(id -> inPlaceOf(id) == silent);
-    return isListed ? silent : 0;
+    if (!caller.works() || !memory.hasHeir(theirs) || !topology.has(theirs)) return 0;
+    var listed = links.addressesIn(theirs).values();
+    // Its file is stale if it still lists a replaced home. Otherwise it may rely on hearsay.
+    if (!(memory.present(theirs).orElse(null) instanceof Sighting silent))
+      return memory.replaced().stream().anyMatch(it -> stoodAtAny(it, listed))
+          ? 0
+          : memory.heirOf(theirs).map(Sighting::tenure).orElse(0L);
+    return memory.isHeir(silent.tenure()) && stoodAtAny(silent, listed) ? silent.tenure() : 0;
+  }
+
+  private boolean stoodAtAny(Sighting home, Collection<String> addresses) {
+    return addresses.stream().anyMatch(it -> memory.stoodAt(home.tenure(), it));
   }
 
   /** Whether it is a listed replica of another region. */

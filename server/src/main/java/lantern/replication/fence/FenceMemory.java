@@ -55,7 +55,11 @@ public record FenceMemory(
   }
 
   boolean hasHeir(Region home) {
-    return !heirs.isEmpty() && heirs.stream().anyMatch(it -> it.home().equals(home));
+    return !heirs.isEmpty() && heirOf(home).isPresent();
+  }
+
+  Optional<Sighting> heirOf(Region home) {
+    return heirs.stream().filter(it -> it.home().equals(home)).findFirst();
   }
 
   List<Sighting> foundOf(Region home) {

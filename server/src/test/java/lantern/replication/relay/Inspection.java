@@ -9,6 +9,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.replication.relay.message.LaneStatus;
 import lantern.replication.relay.message.Offsets;
+import lantern.replication.relay.message.Ranges.Range;
 import lantern.replication.relay.message.WanCodec;
 import lantern.replication.relay.message.WanMessage;
 import lantern.replication.wan.Datagram;
@@ -51,6 +52,11 @@ public final class Inspection {
   /** Of the pieces that have yet to reach the log. */
   public static long heldBytes(Relay relay, List<LaneId> lanes) {
     return lanes.stream().mapToLong(it -> relay.lane(it).intake().reassembly().heldBytes()).sum();
+  }
+
+  /** The latest positions that it has counted as new to its region. */
+  public static List<Range> admitted(Relay relay, LaneId lane) {
+    return relay.lane(lane).intake().admissions().admitted();
   }
 
   public static int keyOf(LaneId lane) {

@@ -558,7 +558,6 @@ class ReplacedHomeTest {
     assertEquals(List.of(), viewer.resets);
   }
 
-  /** The third region never found the right home, so it has nothing to tell the abandoned one. */
   @Test
   void norByARegionThatOnlyHeardOfTheRightOne() {
     create(3, 1, 1);
@@ -572,6 +571,7 @@ class ReplacedHomeTest {
     abandoned.mend.run();
 
     assertNothingIsStoredThrough(third.getFirst());
+    abandoned.machines.forEach(it -> assertTrue(isFenced(it)));
   }
 
   /** Only datagrams pass between the other two regions, so the third is told nothing. */
@@ -672,6 +672,24 @@ class ReplacedHomeTest {
     dials.forEach(it -> it.hasStaleName = false);
 
     assertUndisturbedFor(PROMISED);
+  }
+
+  /** The third region has been told of a replacement, but still lists the first machines. */
+  @Test
+  void aRegionWithAStaleFileStopsNoHomeOnHearsay() {
+    create(3, 1, 1);
+    old.forEach(Machine::cutPower);
+    var replacement = new Replacement(world, home, true);
+    far.forEach(Machine::takeNewFile);
+    var fresh = replacement.form().fresh;
+    store(far.getFirst());
+    world.runFor(PROMISED).cut(fresh, far);
+
+    fresh.forEach(Machine::wipe);
+    fresh.forEach(Machine::start);
+    world.runFor(ofSeconds(20));
+
+    store(fresh.getFirst());
   }
 
   @Test

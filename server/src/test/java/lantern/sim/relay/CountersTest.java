@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import lantern.base.cluster.LaneId;
 import lantern.replication.relay.Inspection;
 import lantern.replication.relay.state.RelayReport.Totals;
+import lantern.sim.CountersJudge;
 import lantern.sim.Machine;
 import lantern.sim.RelayJudge;
 import lantern.sim.Settings;
@@ -57,6 +58,70 @@ class CountersTest {
     assertTrue(sum(Totals::eventsReceived) > sum(Totals::eventsAdmitted), "some crossed twice");
   }
 
+  /** The minority is fed while the majority is cut off, which then pulls the same entries. */
+  @Test
+  void whileBothSidesOfASplitPullInTurn() {
+    start(3);
+    world.author.start(ofMillis(20).toNanos());
+    var lone = neighboursOf(puller()).limit(1).toList();
+    var rest = neighboursOf(lone.getFirst()).toList();
+    var join = world.cut(lone, rest);
+    var mend = world.cut(rest, world.in(0));
+    world.runFor(ofSeconds(20));
+    mend.run();
+    world.runFor(ofSeconds(10));
+    join.run();
+    world.runFor(ofSeconds(1)).author.stop();
+    world.runFor(ofSeconds(8));
+
+    assertTrue(sum(Totals::eventsReceived) > sum(Totals::eventsAdmitted), "some crossed twice");
+    assertEquals(stored(), sum(Totals::eventsAdmitted));
+  }
+
+  @Test
+  void whileTwoPullersFetchOneSnapshot() {
+    start(Settings.of(1, 3).withRetention(ofSeconds(7), ofSeconds(6)));
+    world.author.start(ofMillis(4).toNanos());
+    var lone = neighboursOf(puller()).limit(1).toList();
+    var rest = neighboursOf(lone.getFirst()).toList();
+    var mendLone = world.cut(lone, world.in(0));
+    var mendRest = world.cut(rest, world.in(0));
+    world.runFor(ofSeconds(30)).author.stop();
+    var join = world.cut(lone, rest);
+    world.runFor(ofSeconds(1));
+
+    mendLone.run();
+    world.runFor(ofSeconds(3));
+    mendRest.run();
+    world.runFor(ofSeconds(3));
+    join.run();
+    world.runFor(ofSeconds(8));
+
+    long applied = lone.getFirst().process.lane(lane).eventsApplied();
+    assertTrue(applied < stored(), "some had expired");
+    assertTrue(sum(Totals::eventsReceived) > applied, "some crossed twice");
+    assertEquals(applied, sum(Totals::eventsAdmitted));
+  }
+
+  @Test
+  void whileARestoredHomesEventsAreFetchedAgain() {
+    start(3);
+    var home = world.machines.getFirst();
+    world.author.start(ofMillis(20).toNanos());
+    world.runFor(ofSeconds(3));
+    var backup = home.snapshot();
+    world.runFor(ofSeconds(3)).author.stop();
+    world.runFor(ofSeconds(3));
+    long stored = stored();
+
+    world.judge.excuseLoss(home.region);
+    home.restore(backup).start();
+    world.runFor(ofSeconds(15));
+
+    assertTrue(sum(Totals::eventsReceived) > stored, "some crossed twice");
+    assertEquals(stored, sum(Totals::eventsAdmitted));
+  }
+
   @Test
   void aSuccessorDoesNotWaitForAPullerThatHasDied() {
     start(3);
@@ -83,7 +148,12 @@ class CountersTest {
   }
 
   private void start(int replicas) {
-    world = World.running(Settings.of(1, replicas).withLanes(1), 1).runFor(ofSeconds(3));
+    start(Settings.of(1, replicas));
+  }
+
+  private void start(Settings settings) {
+    world = World.running(settings.withLanes(1), 1).runFor(ofSeconds(3));
+    world.watchers.add(new CountersJudge(world));
     lane = world.topology.lanes().getFirst();
   }
 
@@ -100,12 +170,15 @@ class CountersTest {
   }
 
   private void assertTheCountersAreTrue() {
-    long stored = world.machines.getFirst().process.lane(lane).eventsApplied();
-    assertEquals(stored, sum(Totals::eventsAdmitted), "admitted");
+    assertEquals(stored(), sum(Totals::eventsAdmitted), "admitted");
     assertEquals(
         world.relayJudge.bytesCrossedAgain(world.in(1).getFirst().region),
         sum(Totals::bytesRepeated),
         "repeated bytes");
+  }
+
+  private long stored() {
+    return world.machines.getFirst().process.lane(lane).eventsApplied();
   }
 
   private Machine puller() {

@@ -20,7 +20,6 @@ import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.Peer;
 import lantern.replication.relay.state.Peers;
 import lantern.replication.relay.state.RelayContext;
-import lantern.replication.relay.state.RelayCounters;
 import org.jspecify.annotations.Nullable;
 
 /** Pulls a lane from a neighbour, and knows whether this replica is level with them. */
@@ -35,7 +34,6 @@ public final class Copier {
   private final Health health;
   private final CopyTree tree;
   private final long maxWindowBytes;
-  private final RelayCounters tally = new RelayCounters();
   private final Streak owed = new Streak();
 
   /** The same neighbour's copies have ended, one after another, and left the lane where it was. */
@@ -181,7 +179,12 @@ public final class Copier {
     if (inlet == null) {
       window = new CopyWindow(maxWindowBytes);
       inlet =
-          new CopyReceiver(source.link(), localLane, tally, window.bytes(0, nowNanos), nowNanos);
+          new CopyReceiver(
+              source.link(),
+              localLane,
+              CopyReceiver.Tally.NONE,
+              window.bytes(0, nowNanos),
+              nowNanos);
       inletFromPosition = localLane.position();
     }
     inlet.store(nowNanos);

@@ -17,11 +17,20 @@ import lantern.replication.relay.message.RelayMessage.Flow;
 import lantern.replication.relay.message.RelayMessage.Heads;
 import lantern.replication.relay.message.RelayMessage.Install;
 import lantern.replication.relay.state.LocalLane;
-import lantern.replication.relay.state.RelayCounters;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a subscription. It grants credit only for what the log has taken. */
 public final class CopyReceiver {
+  /** Counts what comes from another region. */
+  public interface Tally {
+    /** For a copy from a neighbour. */
+    Tally NONE = new Tally() {};
+
+    default void received(Entry entry) {}
+
+    default void stored(Entry entry, long nowNanos) {}
+  }
+
   /** A sender with no credit never finds that it has trimmed what is next, so it is asked anew. */
   private static final long NO_ROOM_NANOS = SECONDS.toNanos(10);
 
@@ -29,7 +38,7 @@ public final class CopyReceiver {
   private final long id;
   private final LocalLane localLane;
   private final Lane lane;
-  private final RelayCounters tally;
+  private final Tally tally;
 
   /** What the log had no room for yet. Credit bounds it. */
   private final Queue<Flow> held = new ArrayDeque<>();
@@ -45,7 +54,7 @@ public final class CopyReceiver {
 
   /** Asks for whatever follows this replica's mark. */
   public CopyReceiver(
-      Link link, LocalLane localLane, RelayCounters tally, long windowBytes, long nowNanos) {
+      Link link, LocalLane localLane, Tally tally, long windowBytes, long nowNanos) {
     this.link = link;
     this.id = localLane.nextSubscriptionId();
     this.localLane = localLane;
@@ -174,7 +183,7 @@ public final class CopyReceiver {
         movedAtNanos = nowNanos;
         yield heads().add(piece);
       }
-      case Install install -> take(install);
+      case Install install -> take(install, nowNanos);
       case Accept _, End _ -> true;
     };
   }
@@ -187,7 +196,7 @@ public final class CopyReceiver {
       if (entry.position() <= localLane.position()) continue;
       if (!entry.follows(lane.committed())) return false;
       localLane.adopt(entry);
-      tally.admitted(entry);
+      tally.stored(entry, nowNanos);
     }
     var vouched = message.vouched();
     if (vouched != null) {
@@ -197,12 +206,12 @@ public final class CopyReceiver {
     return true;
   }
 
-  private boolean take(Install install) {
+  private boolean take(Install install, long nowNanos) {
     var first = install.first();
     if (localLane.isHome() && first.position() <= localLane.position()) return false;
     tally.received(first);
     if (!lane.install(heads(), install.wholeAtPosition(), first, install.roster())) return false;
-    tally.admitted(first);
+    tally.stored(first, nowNanos);
     localLane.noteInstalled();
     heads = null;
     return true;

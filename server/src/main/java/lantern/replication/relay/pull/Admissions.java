@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
+import lantern.base.log.LogId;
 import lantern.base.peer.Link;
+import lantern.replication.relay.copy.CopyReceiver;
 import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.Ranges;
 import lantern.replication.relay.message.Ranges.Range;
@@ -29,18 +31,18 @@ import lantern.replication.relay.state.RelayCounters;
  * puller knows at once. While a neighbour may have pulled the same entries, it is asked first. Only
  * the counters wait for the answer.
  */
-public final class Admissions {
+public final class Admissions implements CopyReceiver.Tally {
   private static final int MAX_UNCOUNTED = 16_384;
 
   /**
    * An entry that has yet to be counted.
    *
-   * @param isAssembled it was stored from pieces. Otherwise a neighbour's copy came first
+   * @param mayBeNew no neighbour's copy is known to have come first
    * @param crossed the bytes that another region sent to this very replica
    * @param awaited the neighbours that have yet to say whether they pulled it
    */
   private record Uncounted(
-      int events, boolean isAssembled, List<Range> crossed, Set<ReplicaId> awaited, long atNanos) {}
+      int events, boolean mayBeNew, List<Range> crossed, Set<ReplicaId> awaited, long atNanos) {}
 
   private final RelayContext context;
   private final LocalLane localLane;
@@ -53,6 +55,11 @@ public final class Admissions {
 
   /** The latest offsets that came as a neighbour's pieces, and so did not cross again. */
   private final Ranges inherited = new Ranges();
+
+  /**
+   * The furthest copy that it has seen in its region. A restored home sends those entries again.
+   */
+  private LogId regionHad = Entry.NONE.logId();
 
   private long tickedAtNanos;
 
@@ -70,16 +77,31 @@ public final class Admissions {
     while (inherited.count() > WanCodec.MAX_RANGES) inherited.joinFirstTwo();
   }
 
-  /** An entry has been put together from pieces, and stored. */
-  void noteAssembled(Entry entry, long nowNanos) {
+  /** The latest positions that were counted here as new to the region. */
+  public List<Range> admitted() {
+    return admitted.within(0, Offsets.END);
+  }
+
+  @Override
+  public void received(Entry entry) {
+    tally.receivedPiece(entry.sizeBytes(), 0);
+  }
+
+  /** An entry has been put together from pieces, or has come with a snapshot. */
+  @Override
+  public void stored(Entry entry, long nowNanos) {
     var awaited = others.whoMayHavePulled(nowNanos);
-    if (awaited.isEmpty()) {
+    boolean isNew =
+        !entry.epoch().equals(regionHad.epoch()) || entry.position() > regionHad.position();
+    if (isNew && awaited.isEmpty()) {
       admit(entry.position(), entry.eventCount());
       return;
     }
     long start = Offsets.startOf(entry.position());
     var crossed = inherited.gaps(start, start + entry.sizeBytes());
-    await(entry.position(), new Uncounted(entry.eventCount(), true, crossed, awaited, nowNanos));
+    if (awaited.isEmpty()) countSecondCopy(entry.eventCount(), crossed);
+    else
+      await(entry.position(), new Uncounted(entry.eventCount(), isNew, crossed, awaited, nowNanos));
   }
 
   /** These parts of an entry were held here when the lane got all of it from a neighbour. */
@@ -100,6 +122,7 @@ public final class Admissions {
   void tick(Peers peers, boolean hasDuty, long nowNanos) {
     boolean isPollDue = RelayTiming.isPollDue(tickedAtNanos, nowNanos);
     tickedAtNanos = nowNanos;
+    noteFurthestCopy(hasDuty ? peers.all() : List.of());
     for (var dead : others.review(peers, hasDuty, nowNanos))
       for (long position : List.copyOf(uncounted.keySet())) stopAwaiting(dead, position);
     while (!uncounted.isEmpty()
@@ -112,6 +135,18 @@ public final class Admissions {
         new AskAdmitted(localLane.id()).sendOn(peer.link(), nowNanos);
   }
 
+  private void noteFurthestCopy(List<Peer> peers) {
+    var own = localLane.lane().committed().logId();
+    if (own.position() > 0 && !own.epoch().equals(regionHad.epoch())) regionHad = own;
+    noteCopy(own);
+    for (var peer : peers) noteCopy(peer.status().mark());
+  }
+
+  private void noteCopy(LogId mark) {
+    boolean isComparable = regionHad.position() == 0 || mark.epoch().equals(regionHad.epoch());
+    if (isComparable && mark.position() > regionHad.position()) regionHad = mark;
+  }
+
   /**
    * @param hasDuty it may yet store pieces past the end of its copy
    */
@@ -119,14 +154,14 @@ public final class Admissions {
     var assembled = new Ranges();
     uncounted.forEach(
         (position, entry) -> {
-          if (entry.isAssembled) assembled.add(position, position + 1);
+          if (entry.mayBeNew) assembled.add(position, position + 1);
         });
     while (assembled.count() > WanCodec.MAX_RANGES) assembled.joinFirstTwo();
     new Admitted(
             localLane.id(),
             localLane.mark().epoch(),
             hasDuty ? localLane.position() : Offsets.END,
-            admitted.within(0, Offsets.END),
+            admitted(),
             assembled.within(0, Offsets.END),
             inherited.within(0, Offsets.END))
         .sendOn(link, nowNanos);
@@ -143,8 +178,7 @@ public final class Admissions {
       var entry = uncounted.get(position);
       if (entry == null || !entry.awaited.contains(from)) continue;
       boolean isTheirs =
-          counted.contains(position)
-              || (waiting.contains(position) && (yields || !entry.isAssembled));
+          counted.contains(position) || (waiting.contains(position) && (yields || !entry.mayBeNew));
       if (isSameHistory && isTheirs) {
         uncounted.remove(position);
         countSecondCopy(entry.events, without(entry.crossed, handedOver));
@@ -172,7 +206,7 @@ public final class Admissions {
 
   private void countAsOnlyCopy(long position, Uncounted entry) {
     uncounted.remove(position);
-    if (entry.isAssembled) admit(position, entry.events);
+    if (entry.mayBeNew) admit(position, entry.events);
   }
 
   private void admit(long position, int events) {

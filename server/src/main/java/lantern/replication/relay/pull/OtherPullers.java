@@ -31,6 +31,7 @@ final class OtherPullers {
   private final Map<ReplicaId, Streak> replaced = new LinkedHashMap<>();
 
   private boolean hadDuty;
+  private boolean mayHaveARival;
 
   OtherPullers(Neighbourhood neighbourhood, LocalLane localLane) {
     this.neighbourhood = neighbourhood;
@@ -43,11 +44,13 @@ final class OtherPullers {
 
   /**
    * Those that may have pulled the entry which this replica is storing now. No region goes on
-   * feeding a replica that is stopped or outranked, so only a successor's first entries can be.
+   * feeding a replica that is stopped or outranked, so on a majority's side, with no other puller
+   * named, only a successor's first entries can be.
    */
   Set<ReplicaId> whoMayHavePulled(long nowNanos) {
     if (replaced.isEmpty()) return Set.of();
     var ids = all();
+    if (mayHaveARival) return ids;
     replaced.forEach(
         (id, streak) -> {
           if (streak.note(true, nowNanos).hasLasted(RelayTiming.FORGET_NANOS, nowNanos))
@@ -60,6 +63,8 @@ final class OtherPullers {
   List<ReplicaId> review(Peers peers, boolean hasDuty, long nowNanos) {
     if (hasDuty && !hadDuty) neighbourhood.silent().forEach(id -> replaced.put(id, new Streak()));
     hadDuty = hasDuty;
+    mayHaveARival =
+        !replaced.isEmpty() && (!neighbourhood.side().isMajority() || peers.bridge() != null);
     for (var peer : peers.all())
       if (peer.isPuller()) replaced.computeIfAbsent(peer.id(), _ -> new Streak()).reset();
     var gone = new ArrayList<ReplicaId>(0);

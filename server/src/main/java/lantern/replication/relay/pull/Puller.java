@@ -58,7 +58,6 @@ public final class Puller {
   private final RelayContext context;
   private final LocalLane localLane;
   private final Bulletins bulletins;
-  private final RelayCounters tally;
   private final WanCodec codec;
   private final RemoteSources sources;
   private final RoutePolicy policy;
@@ -88,7 +87,6 @@ public final class Puller {
     this.localLane = localLane;
     this.reassembly = reassembly;
     this.bulletins = bulletins;
-    this.tally = tally;
     this.codec = new WanCodec(localLane.id());
     this.sources = new RemoteSources(context, localLane.id(), codec);
     this.policy = new RoutePolicy(context, localLane, sources);
@@ -401,7 +399,8 @@ public final class Puller {
     if (!mayPull || (!isReplaced && localLane.mark().equals(contradicted))) return;
     state =
         new Snapshotting(
-            new SnapshotPull(context, source, localLane, tally, failedSnapshots, nowNanos));
+            new SnapshotPull(
+                context, source, localLane, reassembly.admissions(), failedSnapshots, nowNanos));
   }
 
   private void unsubscribe(long nowNanos) {

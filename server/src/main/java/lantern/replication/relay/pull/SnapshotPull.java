@@ -8,7 +8,6 @@ import lantern.replication.relay.message.RelayMessage.Flow;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.RelayContext;
-import lantern.replication.relay.state.RelayCounters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ final class SnapshotPull {
   private final RemoteSource source;
   private final LocalLane localLane;
   private final long windowBytes;
-  private final RelayCounters tally;
+  private final CopyReceiver.Tally tally;
   private final Link link;
   private final long startedAtNanos;
   private final LogId startedFrom;
@@ -41,7 +40,7 @@ final class SnapshotPull {
       RelayContext context,
       RemoteSource source,
       LocalLane localLane,
-      RelayCounters tally,
+      CopyReceiver.Tally tally,
       int failures,
       long nowNanos) {
     this.startedFrom = localLane.mark();

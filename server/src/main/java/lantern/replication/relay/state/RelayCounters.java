@@ -1,7 +1,5 @@
 package lantern.replication.relay.state;
 
-import lantern.base.log.Entry;
-
 /** Counts what comes in of one home's lanes. */
 public final class RelayCounters {
   private long eventsReceived;
@@ -9,15 +7,6 @@ public final class RelayCounters {
   private long bytesReceived;
   private long bytesRepeated;
   private long routeChanges;
-
-  public void received(Entry entry) {
-    eventsReceived += entry.eventCount();
-    bytesReceived += entry.sizeBytes();
-  }
-
-  public void admitted(Entry entry) {
-    eventsAdmitted += entry.eventCount();
-  }
 
   public void receivedPiece(int bytes, int repeatedBytes) {
     bytesReceived += bytes;
