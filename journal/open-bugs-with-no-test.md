@@ -17,7 +17,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Pieces that were fetched again after two homes were formed again | Seed 8440016 of `faults`, at 398ca25d | It was not traced, and later builds draw another world |
 | A restored replica serves its backup's epoch | `UpgradeClusterTest` met it once, on a saturated machine. The recovery did not commit for 4 s, and the replica became ready meanwhile, as one with no majority does. That test now waits for the new epoch, which it did not require before | No scenario has been written yet, and 0.7.0 was not tried |
 | A few 429s when the MTU falls | The audit, in some runs | [It was tried in the simulator](bugs/slow-disks-elect-nobody.md), and did not show |
-| [Events that are counted as admitted twice](bugs/paused-puller-admits-twice.md), and [a stream that moves to another process](bugs/new-token-stops-event-streams.md) | They are what those fixes left, by reading | No test has been written yet |
+| [A stream that moves to another process](bugs/new-token-stops-event-streams.md) | It is what that fix left, by reading | No test has been written yet |
 | A rare second copy with no silent path | Two regions got 77 bytes twice in the audit's seed 70109. [The simulator's seed 300238](seals.md) had a second copy at 54daf1c8 | Neither was traced. An audit's seed does not fix its timing, and each build draws another world from a simulator's seed |
 | A benchmark leaves more events unacknowledged than with 0.5.0 | [Three runs of each](the-port-beside-0.5.0.md), on one machine | The same |
 | On busy hosts the pace nearly doubles a catch-up | [Five replicas on four crowded cores](live-work-first.md#real-processes) | The simulator's busy hosts, short of processors or of network, were level within 1 s of the least possible time |

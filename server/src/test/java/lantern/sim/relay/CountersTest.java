@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.cluster.LaneId;
 import lantern.replication.relay.Inspection;
 import lantern.replication.relay.state.RelayReport.Totals;
@@ -120,6 +121,12 @@ class CountersTest {
 
     assertTrue(sum(Totals::eventsReceived) > stored, "some crossed twice");
     assertEquals(stored, sum(Totals::eventsAdmitted));
+  }
+
+  @Test
+  @KnownBug("long-split-admits-twice")
+  void whileAPullerIsSplitOffForOverAMinute() {
+    whilePullersAreSplitFromTheirNeighbours(3, 70_000);
   }
 
   @Test
