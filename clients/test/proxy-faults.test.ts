@@ -7,7 +7,7 @@ import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
 import { createServer } from 'node:http';
 import { connect } from 'node:http2';
 import { createServer as createSecureServer } from 'node:https';
-import { type AddressInfo, createConnection } from 'node:net';
+import { type AddressInfo, createConnection, createServer as createTcpServer } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { text } from 'node:stream/consumers';
@@ -119,6 +119,38 @@ for (const program of PROXIES) {
       deepEqual(seen, bodies);
     });
   }
+
+  test(`${program} takes a client that was turned away before TLS to another server`, async (t) => {
+    const pems = certificates();
+    let turnedAway = 0;
+    const busy = createTcpServer((socket) => {
+      turnedAway++;
+      socket.on('error', () => {}).once('data', () => socket.resetAndDestroy());
+    });
+    const tls = { cert: pems['site.pem'], key: pems['site.pem'] };
+    const roomy = createSecureServer(tls, (_, response) => {
+      response.setHeader('connection', 'close').end('served');
+    });
+    const { admin } = await standIn(t, 200);
+    const servers = [];
+    for (const server of [busy, roomy]) {
+      await once(server.listen(0, '127.0.0.1'), 'listening');
+      t.after(() => server.close());
+      servers.push({
+        client: `https://127.0.0.1:${(server.address() as AddressInfo).port}`,
+        admin,
+      });
+    }
+    const url = await startProxy(t, program, folder, servers, pems);
+
+    const options = ['-s', '--noproxy', '*', '--cacert', 'ca.pem'];
+    for (const request of [[`${url}/v1/ws`], [`${url}/v1/events`], ['-d1', `${url}/v1/publish`]]) {
+      const before = turnedAway;
+      while (turnedAway < before + 10) {
+        equal(await output(folder, 'curl', [...options, ...request]), 'served');
+      }
+    }
+  });
 
   test(`${program} offers no WebSockets over HTTP/2`, async (t) => {
     const pems = certificates();
