@@ -1,6 +1,6 @@
 // What an operator runs beside the replicas: `status`, `prepare` and the alert rules.
 
-import { equal } from 'node:assert/strict';
+import { equal, rejects } from 'node:assert/strict';
 import { spawn, spawnSync } from 'node:child_process';
 import { copyFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
@@ -45,21 +45,29 @@ test("status names a gateway's bad key file", async (t) => {
   );
 });
 
-test('prepare trains again after an upgrade in the same folder', async (t) => {
-  const folder = temporaryFolder(t);
-  mkdirSync(join(folder, 'bin'));
+/** Prepares an installation whose JVM's cache is a copy of the jar, and gives that cache's text. */
+async function prepare(folder: string, jar: string, trainingStatus = 0): Promise<string> {
+  mkdirSync(join(folder, 'bin'), { recursive: true });
   writeFileSync(join(folder, 'release'), 'JAVA_VERSION="25"');
-  // This JVM's cache is a copy of the jar that it was trained on.
-  const java = '#!/bin/sh\ncp "$JAVA_HOME/lantern.jar" "$JAVA_HOME/training/new.aot"\n';
+  writeFileSync(join(folder, 'lantern.jar'), jar);
+  const java = `#!/bin/sh
+    cp "$JAVA_HOME/lantern.jar" "$JAVA_HOME/training/new.aot"; exit ${trainingStatus}`;
   writeFileSync(join(folder, 'bin', 'java'), java, { mode: 0o755 });
   const script = `export JAVA_HOME=$0; source scripts/lock.sh; source scripts/cache.sh
     prepare "$0" lantern && cache_of "$0"`;
+  return readFileSync(await output(ROOT, 'bash', ['-c', script, folder]), 'utf8');
+}
 
+test('prepare trains again after an upgrade in the same folder', async (t) => {
+  const folder = temporaryFolder(t);
   for (const build of ['the old build', 'a newer and larger build']) {
-    writeFileSync(join(folder, 'lantern.jar'), build);
-    const cache = await output(ROOT, 'bash', ['-c', script, folder]);
-    equal(readFileSync(cache, 'utf8'), build);
+    equal(await prepare(folder, build), build);
   }
+});
+
+test('prepare keeps its cache if only the load fell short, and not if a server failed', async (t) => {
+  equal(await prepare(temporaryFolder(t), 'a build', 4), 'a build');
+  await rejects(prepare(temporaryFolder(t), 'a build', 1));
 });
 
 /** Whether the shipped rules page once these answers to a scrape have stood for eight minutes. */
