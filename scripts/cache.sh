@@ -25,13 +25,13 @@ prepare() (
   "$JAVA_HOME/bin/java" "@$1/jvm.options" -Xmx1g -XX:+UseG1GC "-XX:AOTCacheOutput=$work/new.aot" \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
     "-Dlantern.launcher=$2" -jar "$1/lantern.jar" prepare "$work" >"$work/log" 2>&1 </dev/null || status=$?
-  if [[ $status == 4 && -s $work/new.aot ]]; then # PrepareCommand.LOAD_FELL_SHORT
-    echo "lantern: the training's load did not finish, as on a slow host; the cache may help less" >&2
-  elif ((status != 0)); then
-    tail -n 20 "$work/log" >&2
+  ((status == 0)) || grep -m 1 -A 20 ' ERROR ' "$work/log" >&2 || grep -vF '[aot]' "$work/log" | tail -n 20 >&2 || true
+  if [[ ! -s $work/new.aot ]]; then
     echo "lantern: the training failed; Lantern runs without it, but starts more slowly" >&2
     exit 1
   fi
+  # The JVM writes the cache however the training ends, and what it has learnt by then is of use.
+  ((status == 0)) || echo "lantern: the training ended early (status $status), so its cache may help less" >&2
   chmod a+r "$work/new.aot"
   mv "$work/new.aot" "$file"
   for old in "$1"/lantern-*.aot; do [[ $old == "$file" ]] || rm -f "$old"; done

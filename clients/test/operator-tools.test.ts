@@ -46,12 +46,12 @@ test("status names a gateway's bad key file", async (t) => {
 });
 
 /** Prepares an installation whose JVM's cache is a copy of the jar, and gives that cache's text. */
-async function prepare(folder: string, jar: string, trainingStatus = 0): Promise<string> {
+async function prepare(folder: string, jar: string, thenRun = 'true'): Promise<string> {
   mkdirSync(join(folder, 'bin'), { recursive: true });
   writeFileSync(join(folder, 'release'), 'JAVA_VERSION="25"');
   writeFileSync(join(folder, 'lantern.jar'), jar);
   const java = `#!/bin/sh
-    cp "$JAVA_HOME/lantern.jar" "$JAVA_HOME/training/new.aot"; exit ${trainingStatus}`;
+    cp "$JAVA_HOME/lantern.jar" "$JAVA_HOME/training/new.aot"; ${thenRun}`;
   writeFileSync(join(folder, 'bin', 'java'), java, { mode: 0o755 });
   const script = `export JAVA_HOME=$0; source scripts/lock.sh; source scripts/cache.sh
     prepare "$0" lantern && cache_of "$0"`;
@@ -65,9 +65,9 @@ test('prepare trains again after an upgrade in the same folder', async (t) => {
   }
 });
 
-test('prepare keeps its cache if only the load fell short, and not if a server failed', async (t) => {
-  equal(await prepare(temporaryFolder(t), 'a build', 4), 'a build');
-  await rejects(prepare(temporaryFolder(t), 'a build', 1));
+test('prepare keeps the cache of a training that ends early, and fails if there is none', async (t) => {
+  equal(await prepare(temporaryFolder(t), 'a build', 'exit 1'), 'a build');
+  await rejects(prepare(temporaryFolder(t), 'a build', 'rm "$JAVA_HOME/training/new.aot"; exit 1'));
 });
 
 /** Whether the shipped rules page once these answers to a scrape have stood for eight minutes. */

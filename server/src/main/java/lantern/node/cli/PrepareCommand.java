@@ -38,9 +38,6 @@ final class PrepareCommand implements Callable<Void> {
   /** Region a stands in two columns, and one follower passes entries on to the other. */
   private static final Layout AS_IF_LARGE = new Layout(3, Integer.MAX_VALUE, 1, 3, 1);
 
-  /** The exit status if the load failed, as on a very slow host. The cache is still of use. */
-  private static final int LOAD_FELL_SHORT = 4;
-
   private static final String CONFIG =
       """
       cluster: training
@@ -117,7 +114,7 @@ final class PrepareCommand implements Callable<Void> {
             trust);
     run("status", "--config", config);
     // The cache is written on the way out. Draining first would only take time.
-    Runtime.getRuntime().halt(status == 0 ? 0 : LOAD_FELL_SHORT);
+    Runtime.getRuntime().halt(status);
     return null;
   }
 
