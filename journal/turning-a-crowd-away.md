@@ -51,6 +51,22 @@ In the last row, refusing is itself too much for the host. Only failing `/readyz
 
 The three changes were not timed apart. By arithmetic, [the library](a-cheaper-handshake.md) explains about a quarter of the first row's gain.
 
+## On 24 real hosts
+
+One run of 4ca1f458, which has much else that is new, had 78,656 returns. Half were back in 3.2 s, and 99.9% in 8.1. None timed out, and 32,579 dials were refused, by 13 replicas. The p99 of all deliveries was 0.83 s.
+
+The quickest replicas were idle after 4 to 5.5 s, the median one after 6 or 7, and the slowest after 8. A balancer that takes the emptier of two seldom finds the quickest, since they are the fullest. So stricter rules were tried in the model, with 24 paces from 0.45 to 1.5 of the mean, and a refusal at a 25th of a return.
+
+| Rule | Seconds, of at least 5.6 | Refusals for 100 viewers |
+|---|---|---|
+| As built | 7.2 | 29 |
+| Half the slack | 7.0 | 42 |
+| Compared with the quickest third | 8.0 | 43 |
+| The same, and clients make 8 quick tries | 6.8 | 39 |
+| All three | 6.4 | 60 |
+
+None was taken. A tenth was not worth twice the refusals, on hosts where each packet is dear, with no real run to check it.
+
 ## The clients
 
 A viewer that is refused meets another slow replica up to half of the time, since a balancer takes the one that refuses for the emptier. So the wait stays under 0.5 s for 4 tries, or for one of each address up to 16, and only then doubles. In the model, 8 tries gained little over 4 unless nearly half were slow.
