@@ -41,4 +41,17 @@ On a full host each busy thread gets an equal share, so the core thread waits be
 
 † One load host stalled. I first read that figure as the gain of priority.
 
-Priority keeps the shared path prompt, and a starved host's own viewers pay for it.
+Priority keeps the shared path prompt, and a host's own viewers pay for it. A later pair of runs, of `noisy-24.yaml` at 4ca1f458 on the same hosts, says the same with `Tempo` in place:
+
+| Worst 5 s, and the acknowledgements' p99, in seconds | All equal | The shared path at nice −5 |
+|---|---|---|
+| Cold; viewers dropped | 2.0, 1.3; none | 2.6, 1.4; 4,058 |
+| Calm | 0.62, 0.37 | 0.43, 0.19 |
+| A storm; 99.9% back | 1.0, 0.61; 8.1 | 1.3, 0.27; 9.4 |
+| Acknowledgements during a heal; level after | 1.6; over 16‡ | 0.57; 14 |
+| A quarter starved | 9.7‡, 1.0 | 3.1, 0.43 |
+| 8 of 24 die | 1.9, 1.1 | 2.6, 0.88 |
+
+‡ That run's cut came 9 s late, so two slow hosts were still catching up when the starving began.
+
+**It is not built.** It helps in three phases and harms in three, by one run each. Raising a priority needs a right that a container lacks, and lowering the rest was worse beside other programs. The trial needs no patch: `renice` the threads named `core`, `apply`, `append`, `disk-wal`, `disk-sync`, `gateways` and `upstream`, and the last `gateway`.

@@ -9,6 +9,8 @@
 3. Where does the time go at the full size, and what breaks there? Only five regions have five large homes, and links that fail one at a time.
 4. Is a full host slow to commit because the kernel gives the core thread no more than it gives a shard or the compiler? On forty real hosts every busy thread got about a quarter of a core. One machine has no tunnel, and no room for a large region on two cores each. A region of 24 is the smallest whose replicas do the work of forty's.
 
+   **In part.** [The trials](a-slower-beat-on-a-full-host.md) took 123 core-hours, on two sets of hosts. The second also showed what the changes to storms, healing and refusals do where packets are dear.
+
 ## One region of 40
 
 **This is a fifth of the full size.** Question 3 is open. The first run here was so much worse than 0.7.0 that five regions would have shown the same fault at four times the price, and the budget has room for about two such runs.
