@@ -12,7 +12,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
     disabledReason = "each takes minutes, and may need a heap of 10 GB")
 class HeavySeedsTest {
   @Test
-  @KnownBug("retries-prolong-an-overload")
   void aHomeOfFiveIsWellSoonAfterAnOverload() {
     // Each of these has failed on some build.
     for (long seed :
@@ -21,19 +20,16 @@ class HeavySeedsTest {
   }
 
   @Test
-  @KnownBug("overload-stores-too-little")
   void anOverloadedHomeGoesOnStoringWhatItCan() {
     Overload.run(94100014);
   }
 
   @Test
-  @KnownBug("overload-delays-a-quiet-project")
   void andStoresAQuietProjectsEventsInTime() {
     Overload.run(94100006);
   }
 
   @Test
-  @KnownBug("spike-outlasts-its-cause")
   void aHomeRefusesPromptlyInASpikeAndIsWellSoonAfterIt() {
     for (long seed = 1; seed <= 40; seed++) Spike.run(seed);
   }

@@ -29,13 +29,20 @@ final class AdmissionWindow {
   /** Another region has doors of its own, and a long way to fill. */
   private static final long CALM_FLOOR_ABROAD_BYTES = 2 << 20;
 
-  /** The window while no queue is reported: before any answer, and with leaders of 0.7.0. */
+  /** The window while no queue is reported, as by leaders of 0.7.0, and a new door's least. */
   private static final long FIXED_BYTES = 2560 << 10;
 
-  private static final long COLD_NANOS = MILLISECONDS.toNanos(200);
+  // A new door's home may be cold, and its usual load is unknown. It is new until it has stored
+  // the first amount and met no queue for this long, has stored the second, or is overloaded.
+  private static final long WARM_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long WARM_BYTES = 1 << 20;
+  private static final long SURELY_WARM_BYTES = 16 << 20;
 
   /** An overloaded door lets in no more than the home should write well before its deadline. */
   private static final long IN_TIME_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** Light parties may have this much of their load inside, which is all that can be in time. */
+  private static final long LIGHT_NANOS = MILLISECONDS.toNanos(3000);
 
   /** An overload outlasts its last refusals by as long as clients are told to wait. */
   private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(1000);
@@ -70,8 +77,8 @@ final class AdmissionWindow {
 
   private long overloadedUntilNanos;
 
-  /** Until this much has been stored, the window is the fixed one. */
-  private long fixedThroughBytes;
+  private boolean isNew = true;
+  private long queuedAtNanos;
 
   private long reportedAtBytes;
 
@@ -111,7 +118,7 @@ final class AdmissionWindow {
    * @param lightRate what they offer, in bytes a nanosecond
    */
   boolean hasRoomForTheLight(long lightBytes, double lightRate) {
-    return lightBytes < calmBytes() + (long) (lightRate * IN_TIME_NANOS);
+    return lightBytes < calmBytes() + (long) (lightRate * LIGHT_NANOS);
   }
 
   /** An overloaded home's line holds the least slack of work. */
@@ -149,6 +156,8 @@ final class AdmissionWindow {
   void noteOverload(long nowNanos) {
     overloadedUntilNanos = nowNanos + OVERLOAD_NANOS;
     allowedRefusedBytes = 0;
+    if (isNew && shortfall.isFlooded(nowNanos)) shortfall.forget();
+    isNew = false;
   }
 
   /** The first refusal begins an overload, and many keep it going. */
@@ -197,14 +206,14 @@ final class AdmissionWindow {
       baseNanos += (long) (weight * (Math.clamp(unqueuedNanos, 0, tookNanos) - baseNanos));
       reportedAtBytes = storedBytes;
     }
-    // A slow first answer may be a cold home's, whose rate says nothing yet.
-    if (isFirst && baseNanos > COLD_NANOS) fixedThroughBytes = FIXED_BYTES;
     allowedRefusedBytes =
         Math.min(
             allowedRefusedBytes + bytes / STORED_PER_REFUSED,
             bytesStoredIn(OVERLOAD_NANOS) / STORED_PER_REFUSED);
     boolean hasQueue = Math.max(answerNanos, tookNanos) - baseNanos > SLACK_NANOS;
-    shortfall.learn(isOverloaded(nowNanos), hasQueue, nowNanos);
+    if (hasQueue || isFirst) queuedAtNanos = nowNanos;
+    isNew &= storedBytes < (nowNanos - queuedAtNanos > WARM_NANOS ? WARM_BYTES : SURELY_WARM_BYTES);
+    shortfall.learn(isOverloaded(nowNanos), hasQueue, isNew, nowNanos);
     long usualBytes = (long) (shortfall.usualRate() * baseNanos);
     shortfall.noteStored(bytes, Math.max(0, insideBytes + bytes - usualBytes), nowNanos);
   }
@@ -212,7 +221,7 @@ final class AdmissionWindow {
   private long calmBytes() {
     long bytes =
         bytes(isAbroad ? CALM_FLOOR_ABROAD_BYTES : CALM_FLOOR_BYTES, slackNanos(CALM_SLACK_NANOS));
-    return storedBytes < fixedThroughBytes ? Math.max(FIXED_BYTES, bytes) : bytes;
+    return isNew ? Math.max(FIXED_BYTES, bytes) : bytes;
   }
 
   private long bytes(long floorBytes, long slackNanos) {

@@ -27,7 +27,7 @@ final class Shortfall {
   /** A home that has been slow for about this long is no longer expected to be quicker. */
   private static final double MEMORY_NANOS = SECONDS.toNanos(10);
 
-  /** Of what an overloaded home stores. A load as large as the whole is no usual one. */
+  /** Of what a home stores while it has a queue. A load as large as the whole is no usual one. */
   private static final double USUAL_PART = 0.75;
 
   /** In bytes stored a nanosecond. */
@@ -80,6 +80,11 @@ final class Shortfall {
     return surgeBytes(nowNanos) >= usualRate * SURGE_NANOS;
   }
 
+  /** What it took for the usual load was the start of a flood. */
+  void forget() {
+    usualRate = 0;
+  }
+
   /** Nothing is inside, so nothing is owed. */
   void clear(long nowNanos) {
     movedAtNanos = nowNanos;
@@ -89,18 +94,20 @@ final class Shortfall {
   /**
    * Call it before {@link #noteStored}. Answers come in bunches, so a period ends as one begins.
    */
-  void learn(boolean isOverloaded, boolean hasQueue, long nowNanos) {
+  void learn(boolean isOverloaded, boolean hasQueue, boolean isNew, long nowNanos) {
     if (isOverloaded) heldBytes = 0;
     floodTimes = isOverloaded ? OVERLOADED_TIMES : TIMES;
     long nanos = nowNanos - periodSinceNanos;
     // The home may turn slow before a new load's first period is over.
-    if (!isOverloaded && !hasQueue)
+    if (!isOverloaded && (isNew || !hasQueue))
       usualRate = Math.max(usualRate, 0.5 * periodBytes / Math.max(nanos, PERIOD_NANOS / 2));
     if (nanos < PERIOD_NANOS) return;
     double rate = (double) periodBytes / nanos;
     if (isOverloaded) rate = rate < usualRate ? USUAL_PART * rate : usualRate;
+    else if (isNew && hasQueue) rate *= USUAL_PART;
     double weight = Math.min(1, nanos / MEMORY_NANOS);
-    boolean isCertain = isOverloaded ? isFlooded(nowNanos) : rate > usualRate && !hasQueue;
+    boolean isCertain =
+        isOverloaded ? isFlooded(nowNanos) : rate > usualRate && (isNew || !hasQueue);
     usualRate += (rate - usualRate) * (isCertain ? 0.5 : weight);
     heldBytes -= (long) (heldBytes * weight);
     periodSinceNanos = nowNanos;

@@ -30,6 +30,22 @@ final class SlowHomeTest {
     assertEquals(0, home.run(USUAL, 5).refused + slow.refused);
   }
 
+  /** The first answers are quick, since the first batches are small. */
+  @Test
+  void norDoesAColdStartAtFullLoad() {
+    for (int doors : List.of(14, 9)) {
+      for (double quickSeconds : List.of(0.0, 0.05, 0.3)) {
+        var home = new ModelHome(10, 0, 8, doors, CAPACITY);
+        var quick = home.run(USUAL, quickSeconds);
+        home.followerMillis = 1200;
+        var slow = home.run(USUAL, 8);
+        home.followerMillis = 0;
+
+        assertEquals(0, home.run(USUAL, 5).refused + quick.refused + slow.refused);
+      }
+    }
+  }
+
   /** The doors that are left get the others' clients, who first send what they have saved up. */
   @Test
   void norDoesALostZone() {
