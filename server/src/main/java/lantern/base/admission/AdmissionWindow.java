@@ -107,9 +107,9 @@ final class AdmissionWindow {
 
   /** A flood has half the slack or less, since light projects wait in its queue. */
   boolean hasRoomBesideTheLight(long nowNanos) {
-    return isOverloaded(nowNanos) && shortfall.isFlooded(nowNanos)
-        ? insideBytes < bytes(floorBytes(), slackNanos(SLACK_NANOS / 2) / 2)
-        : hasRoom(nowNanos);
+    boolean givesWay = isOverloaded(nowNanos) && shortfall.isFlooded(nowNanos);
+    if (!givesWay) return hasRoom(nowNanos);
+    return insideBytes < bytes(floorBytes(), slackNanos(SLACK_NANOS / 2) / 2);
   }
 
   /**
