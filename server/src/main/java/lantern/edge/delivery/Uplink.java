@@ -31,6 +31,9 @@ public final class Uplink {
   /** Two ticks, of which the second may come a little early. */
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(190);
 
+  /** A look takes about a millisecond, so a steady load that loses nothing gets few. */
+  private static final long CALM_ROUND_NANOS = MILLISECONDS.toNanos(990);
+
   // While large events wait for others to leave, it looks after this time, or after so much began.
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(20);
   private static final int LOOK_BYTES = HARMLESS_BYTES / 2;
@@ -60,7 +63,11 @@ public final class Uplink {
 
   private long roundBeganNanos;
   private SentTraffic round = SentTraffic.NONE;
+
+  // To this process's viewers: in this round, and for each second of the last.
   private long deliveredBytes;
+  private double deliveredRate;
+
   private boolean hasHeldBack;
   private boolean isWindowFull;
   private boolean wasWindowFull;
@@ -87,9 +94,14 @@ public final class Uplink {
   synchronized void tick(long bytes, boolean isHoldingBack, long nowNanos) {
     deliveredBytes += bytes;
     hasHeldBack |= isHoldingBack;
-    boolean isBusy = isLimited || limit.isLosing() || underWayBytes > 0;
-    if (nowNanos - roundBeganNanos >= ROUND_NANOS
-        && (isBusy || deliveredBytes >= WORTH_A_LOOK_BYTES)) endRound(nowNanos);
+    if (isRoundOver(nowNanos - roundBeganNanos)) endRound(nowNanos);
+  }
+
+  private boolean isRoundOver(long nanos) {
+    if (nanos < ROUND_NANOS) return false;
+    if (isLimited || limit.isLosing() || isWindowFull || wasWindowFull) return true;
+    return deliveredBytes >= WORTH_A_LOOK_BYTES
+        && (nanos >= CALM_ROUND_NANOS || deliveredBytes * 1e9 / nanos > CLEARLY * deliveredRate);
   }
 
   /** Takes bytes from the limit, or gives them back. Returns when the caller may take more. */
@@ -101,10 +113,8 @@ public final class Uplink {
 
   /** Whether one more copy of a large event may begin. */
   synchronized boolean tryBegin(int bytes, long nowNanos) {
-    // What left before the first copy began was something else.
-    boolean needsLook = underWayBytes == 0 || !hasRoomFor(bytes);
-    if (needsLook && (nowNanos - lookedNanos >= LOOK_NANOS || begunBytes >= LOOK_BYTES))
-      look(nowNanos);
+    boolean mayLook = nowNanos - lookedNanos >= LOOK_NANOS || begunBytes >= LOOK_BYTES;
+    if (mayLook && !hasRoomFor(bytes)) look(nowNanos);
     if (!hasRoomFor(bytes)) {
       isWindowFull = true;
       return false;
@@ -134,10 +144,11 @@ public final class Uplink {
   private void endRound(long nowNanos) {
     look(nowNanos);
     double seconds = (nowNanos - roundBeganNanos) / 1e9;
+    deliveredRate = deliveredBytes / seconds;
     limit.endRound(
         round,
         seconds,
-        deliveredBytes / seconds,
+        deliveredRate,
         hasHeldBack,
         underWayBytes > 2 * ALWAYS_ALLOWED_BYTES);
     setLimited(limit.bytesPerSecond() != RateLimit.NONE, seconds);

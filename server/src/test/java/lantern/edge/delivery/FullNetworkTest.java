@@ -22,6 +22,7 @@ class FullNetworkTest {
   private double peersBytesASecond = 100_000;
   private double queueSeconds = 0.05;
   private double compression = 1;
+  private double transferSeconds = 0.001;
 
   /** Each of them does just as this one. */
   private int processes = 1;
@@ -30,6 +31,7 @@ class FullNetworkTest {
   private double backlogBytes;
   private long seenBytes;
   private long lookedNanos = scene.nowNanos();
+  private int looks;
   private long packets;
   private long lostPackets;
 
@@ -109,7 +111,18 @@ class FullNetworkTest {
   }
 
   @Test
-  void soDoesOneThatIsCompressed() {
+  void distantViewersOfALargeEventGetALargerWindow() {
+    capacity = 500 * CAPACITY;
+    queueSeconds = 60;
+    transferSeconds = 1;
+    var crowd = crowd(HOT, 1000);
+    scene.topics.publish(HOT, new byte[250_000]);
+    scene.passInNaps(3000);
+    assertEquals(0, mostLacking(crowd));
+  }
+
+  @Test
+  void aLargeEventThatIsCompressedStillLeavesSoon() {
     capacity = 5 * CAPACITY;
     queueSeconds = 60;
     compression = 3;
@@ -129,6 +142,15 @@ class FullNetworkTest {
       var seqs = reader.take().stream().filter(it -> Character.isDigit(it.charAt(0))).toList();
       assertEquals(Scene.numbers(1, 45 * EVENTS_A_SECOND), seqs);
     }
+  }
+
+  @Test
+  void aCalmHostIsLookedAtOnceASecondAndAnIdleOneNever() {
+    crowd(HOT, 50);
+    scene.pass(10_000);
+    assertEquals(0, looks);
+    play(20, HOT);
+    assertEquals(20, looks, 3);
   }
 
   @Test
@@ -196,10 +218,12 @@ class FullNetworkTest {
   private SentTraffic look() {
     double seconds = (scene.nowNanos() - lookedNanos) / 1e9;
     lookedNanos = scene.nowNanos();
+    looks++;
     backlogBytes +=
         processes * (scene.sentBytes - seenBytes) / compression + peersBytesASecond * seconds;
     seenBytes = scene.sentBytes;
     double carried = Math.min(backlogBytes, capacity * seconds);
+    carried = Math.min(carried, backlogBytes * seconds / transferSeconds);
     backlogBytes -= carried;
     double dropped = Math.clamp(backlogBytes - capacity * queueSeconds, 0, carried / 3);
     long offered = (long) ((carried + dropped) / PACKET_BYTES);
