@@ -36,10 +36,12 @@ final class RateLimit {
   /** Lost packets are still being sent again for so many rounds. */
   private static final int ROUNDS_TO_SETTLE = 3;
 
+  // Losses that last cut the limit again, until it is this share of what the network carried.
   private static final double CUT_AGAIN = 0.7;
+  private static final double LEAST_SHARE = 0.15;
 
-  // Holding back is in vain if the network carries this share of what it did, or after so long.
-  private static final double CARRIED_IN_VAIN = 0.7;
+  // Holding back is in vain if the host sends this share of what was carried, or after so long.
+  private static final double SENT_IN_VAIN = 0.8;
   private static final int LONGEST_SPELL_ROUNDS = 15;
 
   /** Viewers who have less of the host's traffic are not the first to be held back. */
@@ -65,9 +67,11 @@ final class RateLimit {
   // Of the present spell of losses.
   private int lossyRounds;
   private double mostCarried;
+  private double lastCarried;
   private boolean hasCut;
   private int roundsSinceCut;
   private int roundsInVain;
+  private int unexplainedRounds;
 
   double bytesPerSecond() {
     return hasCut ? WHILE_LOSING * limit : limit;
@@ -88,7 +92,7 @@ final class RateLimit {
       double viewersRate,
       boolean hasHeldBack,
       boolean isDraining) {
-    double carried = round.bytes() * (1 - round.lostShare()) / seconds;
+    double carried = round.carriedBytes() / seconds;
     backgroundLostShare *= KEPT_EACH_ROUND;
     safeRate *= KEPT_EACH_ROUND;
     if (carried < LEAST || !isLossy(round, hasHeldBack)) {
@@ -97,13 +101,18 @@ final class RateLimit {
     }
     lossyRounds++;
     roundsUnneeded = 0;
-    mostCarried = Math.max(mostCarried, carried);
+    // A burst's losses are seen a round late, so one round alone may seem to have carried far more.
+    mostCarried = lossyRounds == 1 ? 0 : Math.max(mostCarried, Math.min(carried, lastCarried));
+    lastCarried = carried;
     if (!hasCut) {
       boolean isPastSafe = round.bytes() / seconds > SAFE_MARGIN * safeRate;
       if (hasHeldBack || isPastSafe || lossyRounds >= HICCUP_ROUNDS)
         cut(viewersRate, round.lostShare());
-    } else if (!isDraining) {
-      goOnCutting(carried, round.lostShare());
+    } else {
+      if (++roundsSinceCut % (ROUNDS_TO_SETTLE + 1) == 0 && limit > LEAST_SHARE * mostCarried)
+        limit = Math.max(LEAST, CUT_AGAIN * limit);
+      if (isDraining) limit = Math.clamp(CUT * carried, LEAST, Math.max(LEAST, limit));
+      else giveUpIfInVain(round.bytes() / seconds, round.lostShare());
     }
   }
 
@@ -124,26 +133,25 @@ final class RateLimit {
 
   private void cut(double viewersRate, double lostShare) {
     double viewersCarried = viewersRate * (1 - lostShare);
-    double share = Math.clamp(viewersCarried, MINOR_SHARE * mostCarried, mostCarried);
-    boolean isFirst = limit > FAR_TOO_HIGH * Math.max(viewersRate, mostCarried / 2);
+    double share = Math.clamp(viewersCarried, MINOR_SHARE * lastCarried, lastCarried);
+    boolean isFirst = limit > FAR_TOO_HIGH * Math.max(viewersRate, lastCarried / 2);
     limit = Math.max(LEAST, CUT * (isFirst ? share : limit));
     rise = isFirst ? RISE_MAX : Math.max(RISE_MIN, rise * RISE_KEPT_AT_A_CUT);
     hasCut = true;
   }
 
-  private void goOnCutting(double carried, double lostShare) {
-    roundsInVain = carried < CARRIED_IN_VAIN * mostCarried ? roundsInVain + 1 : 0;
-    if (roundsInVain >= ROUNDS_TO_SETTLE || ++roundsSinceCut >= LONGEST_SPELL_ROUNDS) {
-      backgroundLostShare = Math.min(BACKGROUND_LOST_SHARE_MAX, lostShare);
-      limit = NONE;
-      endSpell();
-    } else if (roundsSinceCut % (ROUNDS_TO_SETTLE + 1) == 0) {
-      limit = Math.max(LEAST, CUT_AGAIN * limit);
-    }
+  private void giveUpIfInVain(double sentRate, double lostShare) {
+    roundsInVain = sentRate < SENT_IN_VAIN * mostCarried ? roundsInVain + 1 : 0;
+    // Losses that are too heavy to be ignored would only start the limit again.
+    if (lostShare < LOST_SHARE + 2 * BACKGROUND_LOST_SHARE_MAX) unexplainedRounds++;
+    if (roundsInVain < ROUNDS_TO_SETTLE && unexplainedRounds < LONGEST_SPELL_ROUNDS) return;
+    backgroundLostShare = Math.min(BACKGROUND_LOST_SHARE_MAX, lostShare);
+    limit = NONE;
+    endSpell();
   }
 
   private void endSpell() {
-    lossyRounds = roundsSinceCut = roundsInVain = 0;
+    lossyRounds = roundsSinceCut = roundsInVain = unexplainedRounds = 0;
     mostCarried = 0;
     hasCut = false;
   }

@@ -18,6 +18,10 @@ public record SentTraffic(long bytes, long packets, long lostPackets) {
         bytes + more.bytes, packets + more.packets, lostPackets + more.lostPackets);
   }
 
+  long carriedBytes() {
+    return (long) (bytes * (1 - lostShare()));
+  }
+
   double lostShare() {
     return Math.min(1, (double) lostPackets / Math.max(1, packets));
   }

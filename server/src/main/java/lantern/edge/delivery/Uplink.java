@@ -100,6 +100,7 @@ public final class Uplink {
   private boolean isRoundOver(long nanos) {
     if (nanos < ROUND_NANOS) return false;
     if (isLimited || limit.isLosing() || isWindowFull || wasWindowFull) return true;
+    if (windowBytes < HARMLESS_BYTES) return true;
     return deliveredBytes >= WORTH_A_LOOK_BYTES
         && (nanos >= CALM_ROUND_NANOS || deliveredBytes * 1e9 / nanos > CLEARLY * deliveredRate);
   }
@@ -138,7 +139,7 @@ public final class Uplink {
     lookedNanos = nowNanos;
     begunBytes = 0;
     round = round.plus(traffic);
-    underWayBytes = Math.max(0, underWayBytes - traffic.bytes());
+    underWayBytes = Math.max(0, underWayBytes - traffic.carriedBytes());
   }
 
   private void endRound(long nowNanos) {
@@ -182,8 +183,9 @@ public final class Uplink {
       windowBytes = ALWAYS_ALLOWED_BYTES;
       return;
     }
-    windowBytes = Math.max(HARMLESS_BYTES, windowBytes);
-    if (!isWindowFull) {
+    if (windowBytes < HARMLESS_BYTES) {
+      windowBytes *= 2;
+    } else if (!isWindowFull) {
       underWayBytes /= 2;
       windowBytes = Math.max(HARMLESS_BYTES, windowBytes / 2);
       rateAtLastGrowth = 0;
