@@ -147,11 +147,7 @@ public final class Uplink {
     double seconds = (nowNanos - roundBeganNanos) / 1e9;
     deliveredRate = deliveredBytes / seconds;
     limit.endRound(
-        round,
-        seconds,
-        deliveredRate,
-        hasHeldBack,
-        underWayBytes > 2 * ALWAYS_ALLOWED_BYTES);
+        round, seconds, deliveredRate, hasHeldBack, underWayBytes > 2 * ALWAYS_ALLOWED_BYTES);
     setLimited(limit.bytesPerSecond() != RateLimit.NONE, seconds);
     resizeWindow(round.bytes() / seconds);
     roundBeganNanos = nowNanos;

@@ -33,8 +33,15 @@ final class HostJudge {
    *
    * @param withheldNanos see {@link Allotment}
    * @param gainsOn the homes of which it is clearing some lane's backlog
+   * @param workersStillNanos how long the core thread has run since it gave them a task that still
+   *     waits
    */
-  record OwnFigures(Waits waits, long withheldNanos, Set<String> gainsOn, boolean isDiskHung) {}
+  record OwnFigures(
+      Waits waits,
+      long withheldNanos,
+      Set<String> gainsOn,
+      boolean isDiskHung,
+      long workersStillNanos) {}
 
   void judge(OwnFigures own, Usual usual, long nowNanos) {
     boolean isStarved = cause != Stall.NONE && slowness.isLasting(nowNanos);

@@ -36,6 +36,7 @@ final class Slowness {
   private final Streak starving = new Streak();
   private final Streak quick = new Streak();
   private boolean isOverworked;
+  private boolean areWorkersStill;
   private long starvedUntilNanos = Long.MIN_VALUE;
 
   Slowness(long nowNanos) {
@@ -57,6 +58,7 @@ final class Slowness {
     slowDisk.note(SLOW_DISK.excessNanos(waits.diskNanos(), median.diskNanos()), nowNanos);
     isOverworked = overworkedNanos > 0;
     starving.note(starvedNanos > 0, nowNanos);
+    areWorkersStill = OVERWORKED.excessNanos(own.workersStillNanos(), median.processorNanos()) > 0;
     if (starvedNanos > 0) starvedUntilNanos = nowNanos + RECOVERED_AFTER_NANOS;
     quick.note(!starving.holds() && !isOverworked, nowNanos);
   }
@@ -72,7 +74,7 @@ final class Slowness {
 
   /** It is short of processor time at this moment, and not only just after a pause. */
   boolean isLasting(long nowNanos) {
-    return isOverworked || starving.hasLasted(LASTING_NANOS, nowNanos);
+    return isOverworked || starving.hasLasted(areWorkersStill ? 0 : LASTING_NANOS, nowNanos);
   }
 
   boolean wasStarvedLately(long nowNanos) {

@@ -48,6 +48,7 @@ final class Vitals {
   private final Map<Lane, WaitMeter> peakLags = new HashMap<>();
   private final Set<String> gainsOn = new HashSet<>();
   private Supplier<OptionalLong> viewers = OptionalLong::empty;
+  private long workersStillNanos;
   private long turnedAtNanos;
   private long tickedAtNanos;
   private long lagsAtNanos;
@@ -93,8 +94,11 @@ final class Vitals {
     long lateNanos = Math.clamp(nowNanos - dueAtNanos, 0, gapNanos);
     // Whatever the workers have now was handed to them in an earlier turn, and has waited since.
     if (isSampleDue) isSampleDue = !workerWatch.sample();
-    long waitNanos = Math.max(lateNanos, workerWatch.waitNanos(gapNanos));
-    processor.noteAge(waitNanos, gapNanos);
+    long workersNanos = workerWatch.waitNanos(gapNanos);
+    processor.noteAge(Math.max(lateNanos, workersNanos), gapNanos);
+    // While the process stood still, its workers did too.
+    long watchedNanos = Math.min(gapNanos, Pauses.USUAL_GAP_NANOS);
+    workersStillNanos = workerWatch.isAwaiting() ? workersStillNanos + watchedNanos : 0;
     turnedAtNanos = nowNanos;
   }
 
@@ -162,7 +166,7 @@ final class Vitals {
   HostJudge.OwnFigures own(boolean isServing, Allotment allotment) {
     var waits = isServing ? new Waits(processor.nanos(), disk.nanos(), lagNanos) : Waits.NONE;
     long withheldNanos = isServing ? allotment.withheldNanos() : 0;
-    return new HostJudge.OwnFigures(waits, withheldNanos, gainsOn, isDiskHung());
+    return new HostJudge.OwnFigures(waits, withheldNanos, gainsOn, isDiskHung(), workersStillNanos);
   }
 
   /** For the neighbours. A disk that hangs sets no standard for theirs. */

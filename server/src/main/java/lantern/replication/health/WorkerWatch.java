@@ -40,6 +40,10 @@ final class WorkerWatch {
     return isAwaiting;
   }
 
+  boolean isAwaiting() {
+    return isAwaiting;
+  }
+
   /** How long the sample has waited, given the time since the last call. 0 if there is none. */
   long waitNanos(long elapsedNanos) {
     if (!isAwaiting) return 0;

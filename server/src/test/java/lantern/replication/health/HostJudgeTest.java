@@ -135,7 +135,7 @@ class HostJudgeTest {
     var theirs = new Waits(MILLISECONDS.toNanos(13), 0, lag);
     Collections.fill(neighbours, beat(theirs, 0));
     var own = new Waits(MILLISECONDS.toNanos(457), 0, lag);
-    return verdict(new HostJudge.OwnFigures(own, 0, gainsOn, false));
+    return verdict(new HostJudge.OwnFigures(own, 0, gainsOn, false, 0));
   }
 
   private static HealthBeat beat(Waits waits, long withheldMillis) {
@@ -144,7 +144,8 @@ class HostJudgeTest {
   }
 
   private static HostJudge.OwnFigures own(Waits waits, long withheldMillis) {
-    return new HostJudge.OwnFigures(waits, MILLISECONDS.toNanos(withheldMillis), Set.of(), false);
+    return new HostJudge.OwnFigures(
+        waits, MILLISECONDS.toNanos(withheldMillis), Set.of(), false, 0);
   }
 
   private Stall verdict(HostJudge.OwnFigures own) {

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
-import lantern.KnownBug;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
 import lantern.sim.Feeds;
@@ -248,7 +247,6 @@ class SlowHostTest {
 
   /** As its collector's pauses are on a sixtieth of a processor. They outlast its connections. */
   @Test
-  @KnownBug("starved-replica-keeps-viewers")
   void soDoesOneThatHardlyRuns() {
     begin(3);
     var slow = region.getFirst();
