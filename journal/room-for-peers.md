@@ -29,23 +29,49 @@ Each row is one run in network namespaces, on three busy cores. The hot topic's 
 | A limit that falls by 15% every 600 ms of loss | 0; 3; 314 ms | 4.8% | 96; 0 | 19; 112 |
 | Half the limit while losses last; the host's queue is not loss | 0; 0; 196 ms | 1.0% | 25; 349 | 20; 304 |
 | The window grows only while the host sends more | As above | | 19; 0 | 19; 0 |
+| The last build | 0; 0; 151 ms | 1.1% | 19; 0 | |
 
 - **A small cut does not end the losses.** TCP's backlog kept the link full for 2 s after it, at 20 to 30% loss. The limit meanwhile fell too far, or was given up as useless.
 - **A queue that grows was counted as loss.** Every burst then cut the limit, and the large event took 96 s with no packet dropped.
 - **Wrong guess: loss shows that too many transfers are under way.** With the queue in the host, the kernel keeps few packets of each socket there, so nothing was lost until about 500 transfers shared it. By then the window had let all 1,100 begin.
+
+## Three replicas behind a shipped proxy
+
+`bench/full-network/run` puts the cluster of `lantern init` and a proxy on one host, with the queue outside it. That found two more faults. Each cell is one run.
+
+| Scene | Build | The quiet project's p99, ms | Would have reconnected: the crowd; the quiet project | Packets dropped | The crowd's Mbit/s |
+|---|---|---|---|---|---|
+| `nginx hot`, 40 Mbit/s | 8405e460 | 7,410 | 185 of 300; 30 of 50 | 23% | 36.7 |
+| | The limit starts from the host's rate | 1,140 | 146; 0 | 18% | 36.7 |
+| | It starts from this process's share | 208 | 0; 0 | 0.5% | 34.6 |
+| `haproxy hot` | The same | 483 | 0; 0 | 1.2% | 34.9 |
+| `direct hot` | The same | 154 | 0; 0 | 1.6% | 35.9 |
+| `haproxy large`, 60 Mbit/s | 8405e460 | 807 | 274 of 600; 0 | 17% | Not done in 40 s |
+| | As above | 895, 749 | 126, 53; 0 | 17%, 18% | Done in 29 s |
+| | Judged by rounds that have settled | 1,037 | **19**; 0 | 5.7% | Done in 22 s |
+| `haproxy fits`, with 5% stray loss | It starts from this process's share | 284 | 0; 0 | 0.4% | All, with a p99 of 811 ms |
+
+- **Three processes each took the whole network for their own.** Their cuts then seemed useless, and were given up.
+- **The first round of a burst seemed to carry 2.5 times the link,** since its losses are seen a round later. Every later round then looked as if the host were sending far less, and the limit was given up again.
+- **Left:** each process on a host has its own window, so three start three times as much. That kept this link full for 6 s, and silenced those 19.
+
+## What it costs when calm
+
+A delivery reads one flag and one field more. A look at the four files took 1 to 1.5 ms on a busy machine, so a steady load that loses nothing is looked at once a second, and an idle host never. In one run of 26 real hosts, through a storm, a heal and starved hosts, no limit began. That was before the last two changes here.
 
 ## Not mistaking other losses
 
 A wrong limit would delay every viewer, so four rules guard against one. `FullNetworkTest` has the first two.
 
 1. Losses at a rate that was lately safe must last 1 s. A host or a path that stalls for a moment causes many resends.
-2. If holding back does not stop the losses, the limit ends, and that share is ignored for a while. The onset of 5% stray loss cost viewers under a second, once.
+2. If holding back does not stop the losses, the limit ends, and that share is ignored for a while. In that model, 5% of stray loss cost viewers under 2 s, once.
 3. A first limit rises by 15% every 200 ms.
 4. A host whose traffic is nearly all loopback is never limited.
 
 ## What it does not cover
 
 - A full link beyond a proxy on another host, or in another network namespace. Peers are safe then, unless they share that link, but a crowd may reconnect.
+- Distant viewers of a large event were tried only in a model, since this kernel cannot delay packets.
 - A queue of seconds that drops nothing. Small events fill it before any limit begins.
 - While a network stays full, the limit passes it every few seconds, and about a tenth of packets are lost for 400 ms.
 
