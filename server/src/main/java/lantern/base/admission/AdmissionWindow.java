@@ -35,7 +35,7 @@ final class AdmissionWindow {
   // A new door's home may be cold, and its usual load is unknown. It is new until it has stored
   // the first amount and met no queue for this long, has stored the second, or is overloaded.
   private static final long WARM_NANOS = MILLISECONDS.toNanos(1000);
-  private static final long WARM_BYTES = 1 << 20;
+  private static final long WARM_BYTES = 256 << 10;
   private static final long SURELY_WARM_BYTES = 16 << 20;
 
   /** An overloaded door lets in no more than the home should write well before its deadline. */
