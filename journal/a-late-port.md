@@ -66,6 +66,8 @@ One pair of gateways, side by side, on a busy machine. Both calm phases were spo
 | 80% | 6.5 | 4,485 | 2,342 | 7.0 | 11,520 | 0 |
 | 85%, and the 6 s after | 11.5 | 3,303 | 815 | 12.3 | 5,765 | 4,341 |
 
+On real hosts that build still lost up to 2,400 viewers a second, of 264,000, in the first 4 s of a cold start or of starvation. A quiet viewer's ping is due with 2 s to spare, and joined the line behind busy viewers who had 4. Such a ping now goes first, once. Only `LatePortTest` shows that: it fails without the change.
+
 The cliff has moved from a round of about 3 s to one of about 11. A thread that goes from prompt to a round of over 4 s at once has had no write in which to ask, and still loses its surplus. **The cost:** if a late replica then freezes or is cut off, its viewers leave after 12 s, and not 4. A page's lease still runs out on time.
 
 ## What a status costs

@@ -186,6 +186,10 @@ public final class Delivery {
     return nowNanos;
   }
 
+  void hurry(Session session) {
+    lines.hurry(session);
+  }
+
   boolean isAtRisk() {
     return lines.isAtRisk();
   }

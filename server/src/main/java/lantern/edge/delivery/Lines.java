@@ -40,6 +40,10 @@ final class Lines {
   private final Counts counts;
   private final Runnable wake;
   private final ArrayDeque<Session> live = new ArrayDeque<>();
+
+  /** Those whose ping is due, and who have yet to be asked to wait. They go before all others. */
+  private final ArrayDeque<Session> urgent = new ArrayDeque<>();
+
   private final Rota<Session> catchingUp = new Rota<>();
 
   /**
@@ -71,6 +75,12 @@ final class Lines {
     }
     if (!session.isInLiveLine) joinLive(session, mayLinger, nowNanos);
     if (tryJoinOverdue(session)) overdue.add(session.project(), session);
+  }
+
+  /** For a session that also has a place in another line. */
+  void hurry(Session session) {
+    if (!session.isInUrgentLine) urgent.addLast(session);
+    session.isInUrgentLine = true;
   }
 
   /** Gives a bounded number of turns. Returns how many were on offer to those catching up. */
@@ -113,7 +123,7 @@ final class Lines {
 
   /** Sessions that linger do not count. */
   boolean areEmpty() {
-    return live.isEmpty() && catchingUp.isEmpty() && overdue.isEmpty();
+    return live.isEmpty() && urgent.isEmpty() && catchingUp.isEmpty() && overdue.isEmpty();
   }
 
   boolean hasLive() {
@@ -129,6 +139,13 @@ final class Lines {
   private void serveLive(long nowNanos) {
     long untilBytes = counts.deliveredBytes() + LIVE_BYTES;
     long untilTurns = liveTurns + LIVE_TURNS;
+    while (liveTurns < untilTurns && !urgent.isEmpty() && counts.deliveredBytes() < untilBytes) {
+      Session session = urgent.removeFirst();
+      session.isInUrgentLine = false;
+      if (session.asksForPatience() || session.isAboutToGiveUp(nowNanos)) continue;
+      liveTurns++;
+      serve(session, nowNanos);
+    }
     while (liveTurns < untilTurns && !live.isEmpty() && counts.deliveredBytes() < untilBytes) {
       Session session = live.removeFirst();
       session.isInLiveLine = false;

@@ -62,6 +62,7 @@ public final class Session extends Bag.Member {
   boolean isInLiveLine;
   boolean isCatchingUp;
   boolean isInOverdueLine;
+  boolean isInUrgentLine;
   boolean wasPassedOver;
 
   /** Since it joined the overdue line, a turn has sent all that it had. */
@@ -243,6 +244,8 @@ public final class Session extends Bag.Member {
       awaitsReview = true;
       askForTurn();
     }
+    if (needsPing && !asksForPatience && delivery.isAtRisk() && canSend() && isPingDue(nowNanos))
+      delivery.hurry(this);
   }
 
   private void reviewErrands() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -165,6 +166,32 @@ class LatePortTest {
     fitInTime += Session.PATIENCE_MILLIS / 100 * 128;
     stayed = viewersWhoStay(12, true);
     assertTrue(stayed > fitInTime * 3 / 4, stayed + " stayed, when asked to wait");
+  }
+
+  /** Most viewers are busy, and so are in line before the quiet ones' pings are due. */
+  @Test
+  void aSuddenRoundOfOverTwoSecondsCostsNoQuietViewer() {
+    var scene = new Scene(16 << 20);
+    var busy = Scene.topic("many/busy");
+    var quiet = new ArrayList<Scene.Reader>();
+    int[] ticksLeft = new int[800];
+    for (int i = 0; i < 2800; i++) scene.following(busy).session.setHeartbeat(2);
+    for (int i = 0; i < ticksLeft.length; i++) {
+      quiet.add(scene.following(boards.get(i)));
+      quiet.getLast().session.setHeartbeat(2);
+      if (i % 40 == 39) scene.pass(100);
+    }
+    for (int tick = 0; tick < 140; tick++) {
+      scene.topics.publish(busy, 1);
+      int[] writes = quiet.stream().mapToInt(it -> it.writes).toArray();
+      if (tick < 40) scene.pass(100);
+      else scene.stepAfterATick();
+      for (int i = 0; i < ticksLeft.length; i++) {
+        boolean hears = quiet.get(i).writes > writes[i];
+        ticksLeft[i] = hears ? ticksOfPatience(quiet.get(i)) : ticksLeft[i] - 1;
+        assertTrue(tick < 40 || ticksLeft[i] > 0, "viewer " + i + " left at tick " + tick);
+      }
+    }
   }
 
   @Test

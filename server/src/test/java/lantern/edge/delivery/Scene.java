@@ -174,6 +174,11 @@ final class Scene {
     }
 
     @Override
+    public boolean isEmpty() {
+      return unflushed == 0;
+    }
+
+    @Override
     public void send(Frame frame) {
       frames.add(frame);
       stalled |= stallsOnEvents && frame instanceof Frame.Published;
