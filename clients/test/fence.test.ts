@@ -92,7 +92,8 @@ test('a replacement that was given up is passed no publish, while the right one 
     machines.start(NEW),
     machines.start(FAR, { flags: ['--form'] }),
   ]);
-  await Promise.all([form('given-up.yaml'), form('lantern.yaml')]);
+  await form('given-up.yaml');
+  await form('lantern.yaml');
   await knowsTheRightOne(FAR);
   await machines.kill(NEW);
   await machines.start(AWAY, { flags: ['--form'] });

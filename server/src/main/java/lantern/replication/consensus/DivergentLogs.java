@@ -285,7 +285,11 @@ final class DivergentLogs {
    * different voters they can, so one goes on only if it is plainly the region's.
    */
   boolean isStray() {
-    return isStray || !host.goneOnWithout.isEmpty() || host.fence.barsLeading();
+    return isStray || !host.goneOnWithout.isEmpty() || isBarred();
+  }
+
+  private boolean isBarred() {
+    return host.fence.barsLeading(group.tenure().id());
   }
 
   /**
@@ -322,7 +326,7 @@ final class DivergentLogs {
 
   /** What is wrong and what to do, if any rival is in the way. */
   Optional<String> trouble() {
-    if (host.fence.barsLeading()) return host.fence.trouble();
+    if (isBarred()) return host.fence.trouble();
     String cure = "move its data folder aside, and start it on an empty one";
     if (!host.goneOnWithout.isEmpty()) {
       return Optional.of(

@@ -79,6 +79,7 @@ public final class Fence implements Endpoint {
   private long listedUntilTick = PATIENCE_TICKS;
 
   private long takenBackTenure;
+  private long givingWayTenure;
   private long tickAtNanos;
   private long ticks;
   private boolean hasAnswer;
@@ -138,9 +139,11 @@ public final class Fence implements Endpoint {
     return isFenced;
   }
 
-  /** It is fenced, or was let in only to give way to its neighbours. */
-  public boolean barsLeading() {
-    return isFenced || (isTakenBack() && !memory.footing().isCopy());
+  /**
+   * Whether it is fenced, or a lane of that tenure was let in only to give way to a neighbour's.
+   */
+  public boolean barsLeading(long tenure) {
+    return isFenced || (givingWayTenure != 0 && givingWayTenure == tenure);
   }
 
   private boolean isTakenBack() {
@@ -190,9 +193,9 @@ public final class Fence implements Endpoint {
         .toList();
   }
 
-  /** What is wrong and what to do, if this replica may not lead. */
+  /** What is wrong and what to do, if {@link #barsLeading} holds. */
   public Optional<String> trouble() {
-    if (!barsLeading()) return Optional.empty();
+    if (!isFenced && givingWayTenure == 0) return Optional.empty();
     if (!isFenced) {
       return Optional.of(
           "its folder has gone back to before %s was replaced, so it waits for a leader of the new home. If that lasts, start it on an empty folder. If it is a backup that you restore, mark it"
@@ -328,8 +331,9 @@ public final class Fence implements Endpoint {
    * being restored or formed again at its addresses.
    */
   private long successorFor(Call call, Region theirs) {
-    if (successors.get(theirs) instanceof Long working) return working;
     var caller = call.heard == null ? Holding.EMPTY : call.heard.holding();
+    if (mayBeTheFirstReplacement(caller, theirs)) return 0;
+    if (successors.get(theirs) instanceof Long working) return working;
     if (!caller.works() || !memory.hasHeir(theirs) || !topology.has(theirs)) return 0;
     var listed = links.addressesIn(theirs).values();
     // Its file is stale if it still lists a replaced home. Otherwise it may rely on hearsay.
@@ -338,6 +342,16 @@ public final class Fence implements Endpoint {
           ? 0
           : memory.heirOf(theirs).map(Sighting::tenure).orElse(0L);
     return memory.isHeir(silent.tenure()) && stoodAtAny(silent, listed) ? silent.tenure() : 0;
+  }
+
+  /** An heir that replaced nothing is no sign that a later order was given up. */
+  private boolean mayBeTheFirstReplacement(Holding caller, Region theirs) {
+    return caller.tenure().isOrdered()
+        && memory.replaced().stream().noneMatch(it -> it.home().equals(theirs))
+        && memory
+            .heirOf(theirs)
+            .filter(it -> it.epoch().second() < caller.epoch().second())
+            .isPresent();
   }
 
   private boolean stoodAtAny(Sighting home, Collection<String> addresses) {
@@ -444,8 +458,10 @@ public final class Fence implements Endpoint {
     boolean isReplaced = isReplaced(tenure);
     if (!isReplaced && tenure != 0) reviewFooting(tenure, nowNanos);
     else listedUntilTick = ticks + PATIENCE_TICKS;
-    if (isReplaced && mayBeTakenBack(nowNanos) && standsInAnothersPlace(nowNanos))
+    if (isReplaced && mayBeTakenBack(nowNanos) && standsInAnothersPlace(nowNanos)) {
       takenBackTenure = tenure;
+      givingWayTenure = memory.footing().isCopy() ? 0 : tenure;
+    }
     boolean wasFenced = isFenced;
     isFenced = (isReplaced && tenure != takenBackTenure) || standsAside();
     shownTenure = tenure == takenBackTenure ? 0 : tenure;

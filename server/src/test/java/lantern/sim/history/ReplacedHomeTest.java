@@ -693,6 +693,21 @@ class ReplacedHomeTest {
   }
 
   @Test
+  void aFirstReplacementGoesOnThoughARegionStillListsAnOrderedHome() {
+    world = new World(Settings.of(3, 1), 1);
+    world.orders.keepGiving();
+    world.settle().runFor(PROMISED);
+    world.machines.forEach(Machine::kill);
+    var stale = world.in(1).getFirst();
+    var fresh = new Replacement(world, world.in(0).getFirst().region, true).form().fresh;
+
+    stale.start();
+    world.runFor(ofSeconds(15));
+
+    fresh.forEach(it -> assertFalse(isFenced(it)));
+  }
+
+  @Test
   void aRegionThatCannotDialASecondReplacementTakesItUpToo() {
     create(3, 1);
     var second = loseAndReplace(true).fresh;
