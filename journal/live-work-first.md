@@ -20,7 +20,7 @@ for deliveries, and its TCP loses no packet in that queue.
 | Neighbours report their load | Not built. It needs a new format, so it would not work during an upgrade |
 | **One rate in bytes, with no limit until a round trip to the neighbours grows** | Chosen. The call that it times exists in 0.5.0. It takes over the fixed limit on reads from disk |
 
-[The design](../design/relay.md#live-work-goes-first) has the rules.
+[Steps](a-step-for-each-round-trip.md) have since replaced the rate.
 
 ## What each part gains
 

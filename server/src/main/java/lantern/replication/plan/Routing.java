@@ -378,6 +378,13 @@ public final class Routing implements Endpoint, Wan.Listener {
     return fitting;
   }
 
+  private double egressRoom() {
+    for (var it : plan.bottlenecks())
+      if (it.to() == null && it.from().equals(region))
+        return (double) it.capacity() / (double) Math.max(1, it.load());
+    return Double.POSITIVE_INFINITY;
+  }
+
   private boolean leadsHere(Bottleneck bottleneck) {
     return bottleneck.to() == null || region.equals(bottleneck.to());
   }
@@ -389,6 +396,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     wan.setCrowded(crowdedRegions());
     wan.setFitting(fittingRegions());
     wan.setAnyEgressTight(next.bottlenecks().stream().anyMatch(it -> it.to() == null));
+    wan.setEgressRoom(egressRoom(), nowNanos);
     planAtNanos = nowNanos;
     routes.clear();
     for (var route : next.routes())

@@ -30,8 +30,10 @@ final class Comeback {
 
   private long sinceNanos;
   private long setAtNanos;
+  private long grownAtNanos;
   private double multiple;
   private double growth;
+  private double mostGrowth = FIRST_GROWTH;
 
   Comeback(long nowNanos) {
     this.sinceNanos = nowNanos - LASTS_NANOS;
@@ -40,8 +42,20 @@ final class Comeback {
   void begin(long nowNanos) {
     sinceNanos = nowNanos;
     setAtNanos = nowNanos;
+    grownAtNanos = nowNanos;
     multiple = 1;
     growth = FIRST_GROWTH;
+  }
+
+  /**
+   * The less room the plan leaves in this region's egress, the slower the ceiling grows.
+   *
+   * @param room its capacity over its feeds
+   */
+  void follow(double room, long nowNanos) {
+    if (!isOver(nowNanos)) multiple = multiple(nowNanos);
+    grownAtNanos = nowNanos;
+    mostGrowth = Math.max(FLOOR_GROWTH, room);
   }
 
   /** In bytes a second. */
@@ -57,6 +71,7 @@ final class Comeback {
     double floor = grown(FIRST_FLOOR, FLOOR_GROWTH, nowNanos - sinceNanos);
     multiple = Math.max(floor, BACK_OFF * Math.min(used, multiple(nowNanos)));
     setAtNanos = nowNanos;
+    grownAtNanos = nowNanos;
     growth = LATER_GROWTH;
   }
 
@@ -65,7 +80,7 @@ final class Comeback {
   }
 
   private double multiple(long nowNanos) {
-    return grown(multiple, growth, nowNanos - setAtNanos);
+    return grown(multiple, Math.min(growth, mostGrowth), nowNanos - grownAtNanos);
   }
 
   private static double grown(double value, double growth, long nanos) {

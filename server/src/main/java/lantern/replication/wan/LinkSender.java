@@ -26,6 +26,9 @@ final class LinkSender {
   /** On a link that loses nothing, a thin flow's small groups get no more parity than this. */
   private static final int DATA_PER_PARITY = 10;
 
+  /** A group this large always gets both blocks, which are a tenth of it. */
+  private static final int CLEAN_GROUP = 2 * DATA_PER_PARITY;
+
   /** The pace of what is fresh, on a link that has not been found full. */
   private static final long FRESH_RATE = 125_000_000;
 
@@ -126,6 +129,10 @@ final class LinkSender {
     comeback.begin(nowNanos);
   }
 
+  void followEgressRoom(double room, long nowNanos) {
+    comeback.follow(room, nowNanos);
+  }
+
   void noteOthersQueue(long nowNanos) {
     comeback.backOff(recent.perSecond(nowNanos), demand, nowNanos);
   }
@@ -217,17 +224,19 @@ final class LinkSender {
     send(Kind.MESSAGES, place, priority, datagram, nowNanos);
     // A link that is limited loses datagrams by design, each time its rate is raised too far.
     boolean lossy = grant.lossy() && !grant.limited();
-    if (parity.count() >= (lossy ? LOSSY_GROUP : Parity.MAX_GROUP)) closeGroup(nowNanos);
+    if (parity.count() >= (lossy ? LOSSY_GROUP : CLEAN_GROUP)) closeGroup(nowNanos);
   }
 
   private void closeGroup(long nowNanos) {
     int place = parity.count();
+    boolean isLarge = place >= CLEAN_GROUP;
     var kind = Kind.FIRST_PARITY;
     for (byte[] block : parity.finish()) {
       // Most groups lose one datagram at most, so later groups' first blocks come before a second.
       long neededBytes = block.length * (kind == Kind.FIRST_PARITY ? 1L : DATA_PER_PARITY);
-      if (!grant.lossy() && neededBytes > parityBudgetBytes) break;
-      parityBudgetBytes = Math.max(0, parityBudgetBytes - block.length);
+      boolean isFree = isLarge && kind == Kind.SECOND_PARITY;
+      if (!grant.lossy() && !isFree && neededBytes > parityBudgetBytes) break;
+      if (!isFree) parityBudgetBytes = Math.max(0, parityBudgetBytes - block.length);
       byte[] datagram = new byte[Header.BYTES + block.length];
       System.arraycopy(block, 0, datagram, Header.BYTES, block.length);
       send(kind, place++, paidPriority, datagram, nowNanos);

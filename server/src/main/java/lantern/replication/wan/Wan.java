@@ -167,6 +167,11 @@ public final class Wan {
     isAnyEgressTight = isTight;
   }
 
+  /** Gives the capacity of this region's egress over its feeds, which is infinite if unknown. */
+  public void setEgressRoom(double room, long nowNanos) {
+    for (var link : links.values()) link.followEgressRoom(room, nowNanos);
+  }
+
   boolean doFeedsFit(Region from) {
     return fitting.contains(from);
   }

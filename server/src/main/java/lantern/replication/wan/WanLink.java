@@ -242,6 +242,10 @@ public final class WanLink {
     sender.comeBack(nowNanos);
   }
 
+  void followEgressRoom(double room, long nowNanos) {
+    sender.followEgressRoom(room, nowNanos);
+  }
+
   void takeFreedRoom(long nowNanos) {
     sender.takeFreedRoom(nowNanos);
   }
