@@ -34,6 +34,5 @@ A marked test must show its bug every time, in seconds. These known issues have 
 
 | Mark | What its test shows | What it leaves open |
 |---|---|---|
-| `flood-slows-a-quiet-project` | A model home with 40 doors takes seven times as long | Why 0.5.0 did better on real hosts |
 | `catch-up-on-full-hosts` | A publish takes 3 s | The refusals that real hosts had |
 | `full-disk-drops-readers` | A replica with a full disk sends its readers away | Whether that explains all 36 readers that the audit's seed 70109 dropped. It explains the first four |
