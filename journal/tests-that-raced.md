@@ -28,3 +28,9 @@ Run the test many times on three cores, beside a busy loop for each. To widen ra
 ## A judge's gap
 
 `Crossings` counted a piece as a region's first copy though it reached a replica that was barred from its home. A `settings` seed barred a region for two seconds while its lane was empty, and the later fetch passed for a second copy. Such a piece now counts as lost.
+
+`SickReplicaTest` needs the stopped replica's neighbours to have processors. It failed once with three clusters on three cores.
+
+## A gateway that never connects
+
+One was seen on starved cores, with a region of one replica, and has not been reproduced. By reading, `Failover` hangs up a new link that has brought no status within 1.5 s, and dials again. A gateway whose every handshake takes longer would never have a source. The link in use is allowed 5 s, and a first link could be too.
