@@ -35,6 +35,12 @@ class HeavySeedsTest {
   }
 
   @Test
+  void alsoOnSlowDisks() {
+    var slowDisks = new Spike.Scene(250, 0, 8, 1, false, 1);
+    for (long seed = 1; seed <= 24; seed++) Spike.run(slowDisks, seed);
+  }
+
+  @Test
   void aRegionThatWasCutOffIsLiveInTime() {
     Recovery.run(15114002, false);
   }

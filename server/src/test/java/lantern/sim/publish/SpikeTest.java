@@ -3,7 +3,6 @@ package lantern.sim.publish;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.stream.LongStream;
-import lantern.KnownBug;
 import lantern.sim.Spike;
 import org.junit.jupiter.api.Test;
 
@@ -11,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class SpikeTest {
   private static final Spike.Scene SLOW_DISKS = new Spike.Scene(250, 0, 8, 1, false, 1);
 
-  /** About one world in eight misses a limit, so five of seven must meet all three. */
+  /** Five of seven must meet all three limits. HeavySeedsTest asks that of all of 24 worlds. */
   @Test
   void aSpikeOnSlowDisksEndsWithItsCause() {
     var results =
@@ -24,12 +23,6 @@ class SpikeTest {
     return result.wellMillis() <= SLOW_DISKS.recoveryMillis()
         && result.refusalMillis() < Spike.REFUSAL_MILLIS
         && result.storedPercent() >= Spike.STORED_PERCENT;
-  }
-
-  @Test
-  @KnownBug("spike-outlasts-its-cause")
-  void inEveryWorld() {
-    for (long seed = 1; seed <= 24; seed++) Spike.run(SLOW_DISKS, seed);
   }
 
   @Test
