@@ -78,3 +78,7 @@ A wrong limit would delay every viewer, so four rules guard against one. `FullNe
 ## The allowance for compression
 
 Deflating, gzip and deltas each had a thread's allowance, which went to whoever asked first. They now share one `Ration`. When it has run out, only the projects that lately had most are refused. The others draw on what is to come, so the total rate is as before.
+
+## Stalled clients
+
+The audit's `pressure` part ran once with the window, with seed 7 on six cores. `undisturbed` held in all 42,677 checks, and no reader was dropped. `pressure-tls` was stopped before it had a verdict. One run that shows no fault finds no cause, so that known issue stays.
