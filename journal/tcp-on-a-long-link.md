@@ -17,8 +17,10 @@ Each end now asks for 16 MiB, unless the kernel's own sizing would get more. Rea
 
 ## A full queue
 
-A queue that is limited in bytes drops a probe of 1,200 bytes, and has room for its escort. Two of those moved a link to TCP for `small_packets`. Behind a queue it now takes ten. An escort of three middling packets would need no look at the queue, but an older receiver would misread it.
+A queue that is limited in bytes drops a probe of 1,200 bytes, and has room for its escort. Two of those moved a link to TCP for `small_packets`. Behind a queue it now takes 25. With ten, one replica still moved in one of four rounds on real processes. An escort of three middling packets would need no look at the queue, but an older receiver would misread it.
 
 ## Policed UDP
 
 [A patch](policed-udp-tried-sooner.patch) starts TCP's trial after one period with over 25% loss and no queue. It passes the marked test of `known-policed-udp`, and fails three others. One of those requires a sender to be left alone whose share goes from 20 to 30 to 45, while the marked test requires a move at 25, 40 and 60. Both cannot hold by rates and loss alone, so the patch is not in.
+
+`known-thin-link` is unchanged: on real processes a link of 50 kB/s left its region 40 s behind after 40 s. Nothing was built for it.

@@ -51,7 +51,7 @@ final class PathMtu {
   private static final int MISSED_PROBES_MAX = 2;
 
   /** A full queue also has room for an escort and none for its probe, but not time after time. */
-  private static final int MISSED_IN_A_QUEUE_MAX = 10;
+  private static final int MISSED_IN_A_QUEUE_MAX = 25;
 
   private static final Expectation NOTHING = new Expectation(0, 0);
 

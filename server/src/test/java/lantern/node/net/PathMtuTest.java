@@ -97,7 +97,7 @@ class PathMtuTest {
     path.a.udpQueueMs = 80;
     path.a.tcpQueueMs = 80;
     path.a.packetMaxBytes = 1100;
-    path.run(6000);
+    path.run(15_000);
     assertEquals(Optional.of(TcpCause.SMALL_PACKETS), path.a.tcpCause());
   }
 

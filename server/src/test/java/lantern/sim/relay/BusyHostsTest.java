@@ -61,15 +61,15 @@ class BusyHostsTest {
     busy.assertLiveWithin(busy.far.stream().filter(it -> !it.equals(slow)).toList(), 5000);
   }
 
-  /** Its own index could not apply the backlog in half a minute. */
+  /** Its own index takes a second for each round. */
   @Test
   void norDoesASlowPuller() {
-    busy.start(4, FEED / 2);
+    busy.start(4, FEED);
     var slow = busy.far.stream().filter(it -> !busy.pullsNothing(it)).findFirst().orElseThrow();
     var heal = busy.feeds.cut(0, 1);
     busy.feeds.run(20);
     heal.run();
-    slow.applyNanos = Duration.ofMillis(200).toNanos();
+    slow.applyNanos = Duration.ofSeconds(1).toNanos();
     busy.assertLiveWithin(busy.far.stream().filter(it -> !it.equals(slow)).toList(), 5000);
   }
 
