@@ -24,7 +24,7 @@ The rig is that of [slices on the beat](slices-on-the-beat.md#method), with 35 s
 
 † It led a lane.
 
-**The options stay.** What the compiler saves, the code spends, and it goes on spending that after the compiler has finished.
+**The options stayed,** until [a later trial](a-cheaper-compiler.md) added up the whole first minute. What the compiler saves, the code spends, and it goes on spending that after the compiler has finished.
 
 ## A wrong guess
 

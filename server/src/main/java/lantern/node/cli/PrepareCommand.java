@@ -76,7 +76,7 @@ final class PrepareCommand implements Callable<Void> {
         - {name: return, seconds: 2, stall: true}
         - {name: away, seconds: 2, away: 0.8}
         - {name: return, seconds: 3}
-      settle_s: 10
+      settle_s: 30
       """;
 
   /** An empty folder to work in, which the launcher gives. */
