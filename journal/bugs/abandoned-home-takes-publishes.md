@@ -16,12 +16,16 @@
 
 **Also changed.** A region that has only been told of an heir now has the abandoned home stand aside, unless its own file is stale. So does one whose caller looks restored. A home no longer has 5 s from its forming to be dialled, but 3 s from being told: one seed in 150 had a replica restart just after forming, and stand aside before the dial came.
 
-**What stays.** A home that is ordered while every other region is away names no predecessor. If a region then returns with a stale file that lists an earlier ordered home, the newest one stands aside until that file is put right. It sees just what an abandoned one sees. One of 100 replaced homes in random worlds met that, and the judge fails such a world. We weighed these ways to tell the two apart:
+**What stays.** A home that is ordered while every other region is away names no predecessor. If a region then returns with a stale file that lists an earlier ordered home, the newest one stands aside until that file is put right. It sees just what an abandoned one sees. Two of about 350 random worlds with a replaced home met that, and the judge fails such a world. We weighed these ways to tell the two apart:
 
 | Evidence | Why not |
 |---|---|
 | The epochs' dates | A fast clock would then let an abandoned home go on acknowledging |
 | Its own age beside the heir's, on monotonic clocks | It proves something only while the processes that formed it still run |
 | Whether the heir replaced anything | It covers only a first order, and a home that all regions have forgotten would go on |
+
+Both of those worlds were first replacements, of a home that had itself been formed with `--accept-loss`. So the first and last rows are now used together: an heir that replaced nothing is not named to an ordered caller in a later epoch. The price is that such a caller, if it was given up, goes on serving its own clients. It is still shunned. A second replacement can still stand aside, so `isMissingFromFiles` stays.
+
+**Also seen,** in one of those worlds. An old machine whose log had been deleted while it ran came back empty, and so was no longer fenced. It acknowledges nothing, but the judge fails that world too. Its file `fence` could name the folder's own tenure. That was not built.
 
 **Tests.** In `ReplacedHomeTest`: `anAbandonedReplacementIsPassedNoPublishAndResetsNoViewer` and the seven that follow it, most with a mutant. The second test of `fence.test.ts` fails on 8405e460, once it waits for a fixed time in place of the heirs.

@@ -17,6 +17,8 @@ Another epoch is no longer a sign of anything. Such a folder would never give wa
 
 **A wrong guess.** We feared that an empty neighbour would copy the old history, and then pass for a backup. A rule against that changed nothing, since no replica copies across a recovery that it had no part in. It was taken out.
 
+**Another.** The bar on leading at first went by the first lane. Once that had given way, the other lanes could lead with the old history. It now goes by each lane's own tenure.
+
 **The price.** A restored backup that works, and is taken for the home by a region that missed the order, before it hears of that order, must be marked again.
 
 **Tests.** In `ReplacedHomeTest`: `soDoOldFoldersThatHaveBegunANewEpoch`, which was marked, `andThoseThatAreStillSuspect`, `oneDiskOfTheNewHomeThatGoesBackToBeforeTheOrderJoinsAgain` and `suspectOldFoldersThatAreLetInBesideANewMachineNeverLead`. The last three have mutants. None runs on real processes.

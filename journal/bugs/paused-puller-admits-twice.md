@@ -17,6 +17,16 @@
 
 **What the simulator added.** A trial judge required that no two running replicas had admitted one position. It broke in 4 of about 80 seeds, since the first design asked only neighbours that had been seen with the duty. A replica that has just started has seen none, and two may replace the same puller while apart. Now all who are silent at a takeover are asked. The judge then broke in 2 of 150 seeds. The one that was traced had taken a hang-up for a death, behind a one-way cut. Now only a refused connection is one, and both seeds passed.
 
-That judge was not kept. The design has limits, such as two pullers that stay apart for long. Random faults overlap so much that an excuse for those would cover almost every case.
+**The judge, again.** It is now `CountersJudge`, with no excuse but for jumping clocks. `CountersTest` uses it, and so do the random worlds with `JAVA_OPTS=-DjudgeCounters=true`. Three more causes were fixed, each with a scenario and a mutant:
+
+| Cause | Fix |
+|---|---|
+| A minority was fed for over 4 s, and the majority pulled the same entries later | A puller waits for as long as its side is no majority, or a neighbour names another puller |
+| A restored home sent its old entries again: 340 admitted of 221 | Nothing is admitted that a copy in the region is known to have had |
+| The entry that comes with a snapshot was always admitted | It is counted as any other |
+
+120 seeds of `columns` then passed, and 88 of 90 of `faults`. Seeds 8460007 and 8460051 were not traced, so CI's worlds do not have this judge. One of 108 scripted runs counted 77 repeated bytes too few: a neighbour's copy overtook a piece when nobody was left to ask. Also asking the last neighbour that had claimed the duty did not help, and was taken out.
+
+**What cannot be exact.** While a former puller is silent, its successor must stop counting or risk counting twice. Paying the excess back from later events would not do, since the duty usually returns to the other replica. That is `long-split-admits-twice`.
 
 **Test.** `CountersTest` pauses and splits pullers for 0.45 to 10 s. The region's admitted events must equal the home's, and its repeated bytes must equal those that the simulated network delivered twice.
