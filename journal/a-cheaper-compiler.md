@@ -45,7 +45,7 @@ Then eight replicas ran side by side on a quiet machine, in four columns. Each h
 
 **The compilers take 45% less, and warm code about 2% more.** That price lasts. But on real hosts the compilers still took 0.04 to 0.08 core after five minutes, and each fault raised it, so the saving partly lasts too.
 
-A lone replica that took 25,000 publishes a second paid 3%: 13.5 and 11.3 s in 20 s, against 13.1 and 10.9. Its applying thread paid 11 to 13%. Forcing the index's loads and stores inline gave 3% less than the old options in one more pair, and 6% more in another, so that was not kept. The highest rates of `bench/publish-rate` and `bench/topic-churn` were not measured. For the fastest warm code, `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` in `JAVA_OPTS` gives the table's sixth row.
+A lone replica that took 25,000 publishes a second paid 3%: 13.5 and 11.3 s in 20 s, against 13.1 and 10.9. Its applying thread paid 11 to 13%. Forcing the index's loads and stores inline gave 3% less than the old options in one more pair, and 6% more in another, so that was not kept. The highest rates of `bench/publishing/publish-rate` and `bench/publishing/topic-churn` were not measured. For the fastest warm code, `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` in `JAVA_OPTS` gives the table's sixth row.
 
 On 24 real hosts the compilers then took 0.51 core in the first 5 s, 0.17 in the next 25, and 0.09 in the first storm. In a run earlier that day they had taken 0.56, 0.36 and 0.17. Much else had changed between the two. The first 5 s gain little, since the compilers take whatever share the scheduler gives them until their queues are empty.
 

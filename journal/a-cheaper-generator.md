@@ -40,7 +40,7 @@ Open TLS keeps no secrets, and a viewer's token opens every topic.
 
 ## Before and after
 
-`bench/generator-cost`, with replicas of 0.7.0, on a 32-core AMD EPYC virtual machine. It counts the whole process that holds 11,000 viewers, compilers and collector included. A return is in the process's first storm, and includes leaving, 20 s of waiting and about 35 replayed events. No run had a violation.
+`bench/generator/generator-cost`, with replicas of 0.7.0, on a 32-core AMD EPYC virtual machine. It counts the whole process that holds 11,000 viewers, compilers and collector included. A return is in the process's first storm, and includes leaving, 20 s of waiting and about 35 replayed events. No run had a violation.
 
 | | | A viewer, µs a second | A delivery, µs | A return, µs | 99.9% back, s |
 |---|---|---|---|---|---|

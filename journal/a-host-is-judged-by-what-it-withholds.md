@@ -22,7 +22,7 @@ The neighbours still matter in one way. Duties move only if a quarter of them ar
 
 ## Results
 
-`bench/slow-hosts/run` on 32 cores of an AMD EPYC, in turns, **one run each**. 0.7.0 had its eight lanes. The later build had two, and the other savings of the same day, so a calm replica took 0.48 core against 0.63. The gains are not this change's alone, but for the column of hosts found.
+`bench/regions/slow-hosts/run` on 32 cores of an AMD EPYC, in turns, **one run each**. 0.7.0 had its eight lanes. The later build had two, and the other savings of the same day, so a calm replica took 0.48 core against 0.63. The gains are not this change's alone, but for the column of hosts found.
 
 | Scene | Build | Found, and when | Well hosts called sick | Worst 5 s | On a well host | Refused | Sent away |
 |---|---|---|---|---|---|---|---|

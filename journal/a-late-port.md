@@ -6,7 +6,7 @@ When ten hosts of 40 were left 0.8 of the core that they use, their viewers were
 
 ## Method
 
-`bench/slow-port/run` gives one process one core, 11,000 TLS viewers and 16,000 deliveries a second, and stops it for more and more of the time. It has no neighbour to send viewers to. Unless it says otherwise, each pair of builds below ran side by side, **once**, on a machine that was badly overloaded: a calm delivery took 30 µs of the port, and most calm phases were spoiled. The share at which a build gave way moved by ten points between runs. So compare only within a pair. No run had a violation.
+`bench/viewers/slow-port/run` gives one process one core, 11,000 TLS viewers and 16,000 deliveries a second, and stops it for more and more of the time. It has no neighbour to send viewers to. Unless it says otherwise, each pair of builds below ran side by side, **once**, on a machine that was badly overloaded: a calm delivery took 30 µs of the port, and most calm phases were spoiled. The share at which a build gave way moved by ten points between runs. So compare only within a pair. No run had a violation.
 
 ## The cliff was a line
 

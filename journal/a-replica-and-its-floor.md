@@ -14,7 +14,7 @@ neighbours, one in each other column. The other neighbours and four homes were s
 builds that speak the protocol, and skip their disks. That rig is a throwaway, and is not in the repository.
 Links had no delay, and the load generator checked every delivery.
 
-`bench/replica-floor.c` gives the kernel's price for the work that is needed, and `bench/small-region` runs it
+`bench/floors/replica-floor.c` gives the kernel's price for the work that is needed, and `bench/regions/small-region` runs it
 beside three real replicas.
 
 ## Results
@@ -46,7 +46,7 @@ The 5% phase follows the full feed with no pause, so its first moments still hav
 reason for the distance between its p99 and the median second's. The floor is timed for a few seconds before each run, and varies
 by nearly two times, so the client port is the steadier yardstick.
 
-Three replicas at 1,500 publishes a second, by `bench/small-region` on an 8-core machine, in turns. New is 78d3aa2.
+Three replicas at 1,500 publishes a second, by `bench/regions/small-region` on an 8-core machine, in turns. New is 78d3aa2.
 
 | | Goal | Old | New |
 |---|---|---|---|

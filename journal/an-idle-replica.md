@@ -27,7 +27,7 @@ The goals were 0.04 core for one replica of 40, and 1 core for `./lantern dev`. 
 Hearing each of 39 neighbours every 110 ms costs 0.005 core in bursts, or 0.025 one frame at a time,
 and that is the floor while silence is found as soon as now.
 
-`bench/idle` measures both. The trials below ran the dev cluster on a busy 32-core machine, each beside
+`bench/regions/idle` measures both. The trials below ran the dev cluster on a busy 32-core machine, each beside
 its control in the same minute, once. The control used 3.0 to 4.0 cores, so gains under 5% are noise.
 
 | Change, by itself | Gain | Kept |

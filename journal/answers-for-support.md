@@ -27,7 +27,7 @@ A 410 for a `since` that reaches before the oldest event was the first idea. But
 | An atomic counter for each project | Not built. All threads would contend for a hot board's counter |
 | A plain number in the topic's feed, added to the project once a tick | Chosen |
 
-The aim was at most 2% more for a delivery. **The benchmark does not show that it is met.** `bench/steady` ran in turns on a quiet machine of 32 cores, before (24d3887f) and after (c09a8db0) times, usage and the records of connections were added together:
+The aim was at most 2% more for a delivery. **The benchmark does not show that it is met.** `bench/viewers/steady` ran in turns on a quiet machine of 32 cores, before (24d3887f) and after (c09a8db0) times, usage and the records of connections were added together:
 
 | | Before | After | Medians |
 |---|---|---|---|

@@ -42,7 +42,7 @@ So the gain is capacity. The wait falls by only 7% where capacity was not short,
 
 ## One leader, on real processes
 
-`bench/one-leader 90000` gives one lane three times a home's share. Its leader has two cores and sends to six followers, as among 40. Then it is killed, and an heir that has never led takes the load. The two builds ran in turns on a quiet machine of 32 cores, with shorter phases, and differ only by this entry's changes and by [teams](lanes-in-teams.md).
+`bench/publishing/one-leader 90000` gives one lane three times a home's share. Its leader has two cores and sends to six followers, as among 40. Then it is killed, and an heir that has never led takes the load. The two builds ran in turns on a quiet machine of 32 cores, with shorter phases, and differ only by this entry's changes and by [teams](lanes-in-teams.md).
 
 | | Before | After |
 |---|---|---|

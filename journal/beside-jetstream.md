@@ -6,7 +6,7 @@ Core NATS and Nchan store nothing on disk. JetStream does Lantern's job: three c
 
 ## Method
 
-`bench/compare --servers "lantern3 jetstream"` at 01574aaf, with Debian 13's nats-server 2.10.27. [The generator's notes](../design/load-generator.md#beside-other-servers) have the set-up. Each system's three processes shared two cores of a quiet AMD EPYC machine, and held 10,000 viewers without TLS.
+`bench/peers/compare --servers "lantern3 jetstream"` at 01574aaf, with Debian 13's nats-server 2.10.27. [The generator's notes](../design/load-generator.md#beside-other-servers) have the set-up. Each system's three processes shared two cores of a quiet AMD EPYC machine, and held 10,000 viewers without TLS.
 
 The four loads ran side by side on cores of their own, three times, and shared one disk. The ramps grew by 1.3 times a step, from 60 events a second for JetStream, and from 3,300 and 5,000 for Lantern. Neither system lost an event.
 

@@ -6,7 +6,7 @@ A process's first storm takes up to twice as long as its third. The compiler tak
 
 ## Method
 
-One replica had two cores, 5,500 TLS viewers who stayed, and 5,500 who returned lacking 25 events each. A client in C checked every event, and none was wrong. Six or seven arms ran side by side on 32 virtual cores, three times. The host was busy, so compare within a column. `bench/first-storm` plays a like storm with the project's own generator.
+One replica had two cores, 5,500 TLS viewers who stayed, and 5,500 who returned lacking 25 events each. A client in C checked every event, and none was wrong. Six or seven arms ran side by side on 32 virtual cores, three times. The host was busy, so compare within a column. `bench/viewers/first-storm` plays a like storm with the project's own generator.
 
 | Seconds until 99.9% were back | First storm | Third | Stayers' slowest round trip, first storm |
 |---|---|---|---|
@@ -96,7 +96,7 @@ In a spoiled arm the client counted a few unexpected frames, and waited 20 s bef
 
 Calm traffic already runs handshakes, subscribing and writes. It hardly runs replay, or the pages that pass between columns. So once a port thread has 1,000 viewers, stand-ins for 100 of them return twice a second, 60 times, each up to 6 events behind on a topic. They read the real logs, and their frames go nowhere.
 
-Eight replicas of two cores stood in four columns, as in `bench/columns`, on a quiet machine of 32 cores. Four homes published 20,000 events a second. Two replicas had 11,000 TLS viewers each. After 30 s, half of those left for 4 s. The builds took turns, and the machine grew faster as they did.
+Eight replicas of two cores stood in four columns, as in `bench/regions/columns`, on a quiet machine of 32 cores. Four homes published 20,000 events a second. Two replicas had 11,000 TLS viewers each. After 30 s, half of those left for 4 s. The builds took turns, and the machine grew faster as they did.
 
 | Seconds, in a first storm | Without | With |
 |---|---|---|

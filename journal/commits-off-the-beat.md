@@ -1,6 +1,6 @@
 # Commits off the beat
 
-[The five-region run](reading-the-five-region-run.md) and `bench/small-region` showed three regressions against 0.5.0.
+[The five-region run](reading-the-five-region-run.md) and `bench/regions/small-region` showed three regressions against 0.5.0.
 
 ## Acknowledgements
 
@@ -31,7 +31,7 @@ A follower that took 200 ms was sent to directly for 3 s. When the leader was th
 
 Workers had been allowed to end the core's nap. In one run of each build, the core thread woke 2,297 times a second and took 0.221 cores, against 1,476 and 0.185 in 0.5.0. No other thread had grown by more than 0.003. Nothing ends a nap now.
 
-`bench/small-region` then ran in turns on eight of 32 cores, with an idle dev cluster on the rest. The newer build has the release's other changes too. Its host took much time from its first run.
+`bench/regions/small-region` then ran in turns on eight of 32 cores, with an idle dev cluster on the rest. The newer build has the release's other changes too. Its host took much time from its first run.
 
 | | 6e6832d5 | d09e8de6 |
 |---|---|---|
@@ -48,7 +48,7 @@ Warm code for leading on heirs, [silence when idle](idle-lanes.md), gathered ack
 
 ## Idle
 
-`bench/idle dev` and `bench/idle 40` ran side by side on 32 cores, after only 25 and 20 s of warming up. One run of the newer dev cluster gave no figure, and its error was not kept.
+`bench/regions/idle dev` and `bench/regions/idle 40` ran side by side on 32 cores, after only 25 and 20 s of warming up. One run of the newer dev cluster gave no figure, and its error was not kept.
 
 | Cores | 6e6832d5 | 00c334bc | Goal |
 |---|---|---|---|

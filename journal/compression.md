@@ -16,7 +16,7 @@
 
 The deltas are under 2 KiB, so none of that last step is deflate's.
 
-`bench/compression bench/workloads/large-event.yaml`: 10,000 viewers get an event of 19 kB twice a second, over TLS, from a replica with two cores. One build, in turns.
+`bench/viewers/compression bench/workloads/large-event.yaml`: 10,000 viewers get an event of 19 kB twice a second, over TLS, from a replica with two cores. One build, in turns.
 
 | Viewers | Cores when calm | p99, ms |
 |---|---|---|
@@ -34,7 +34,7 @@ A browser that is granted the extension deflates every request that it sends. So
 | Offer deflate | 1.23, 1.29, 1.34 | 3.9, 5.1, 4.6 |
 | Do not | 1.29, 1.34 | 4.7, 4.0 |
 
-Those runs differ by more than the 3% that was allowed, so they show only that nothing large was added. The load generator called four of the five spoiled by its own delays, and a third control ran out of time. A profile of one more run is sharper. Inflating, deflating and reading offers were 6 of 3,877 samples when calm, or **0.15%**, and 50 of 4,210 in the storms, or **1.2%**. That replica was also the home, so the shares are somewhat higher on one that only serves viewers. `bench/steady` was not run.
+Those runs differ by more than the 3% that was allowed, so they show only that nothing large was added. The load generator called four of the five spoiled by its own delays, and a third control ran out of time. A profile of one more run is sharper. Inflating, deflating and reading offers were 6 of 3,877 samples when calm, or **0.15%**, and 50 of 4,210 in the storms, or **1.2%**. That replica was also the home, so the shares are somewhat higher on one that only serves viewers. `bench/viewers/steady` was not run.
 
 ## The threshold, and the allowance
 

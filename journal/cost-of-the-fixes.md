@@ -1,6 +1,6 @@
 # What the fixes since 0.6.0 cost
 
-`bench/steady` ran three times on each build, in turns, on a machine of 32 cores that ran nothing else.
+`bench/viewers/steady` ran three times on each build, in turns, on a machine of 32 cores that ran nothing else.
 
 | | 248eaef7 | 21a2cff3 |
 |---|---|---|

@@ -33,7 +33,7 @@ run was made, no spread is known.
 | A spike of 2.5 times the capacity | 14cf1ca | 0 to 38% of the capacity in time; refusals after 5 to 10 s or never; no recovery | The same |
 | One slow host of three: the others' p99 | 7f84365 | 312, 643, 324 ms | [Judging a slow host](judging-a-slow-host.md) |
 | A second slow host is found after | 7f84365 | 5,151, 5,141, 5,159 ms | |
-| `bench/trouble slow`, with 3 and 12 busy loops a core: p99 | 3dfea3b; the 381 ms was c114ab0 | 1,417 and 22,020 ms | |
+| `bench/regions/trouble slow`, with 3 and 12 busy loops a core: p99 | 3dfea3b; the 381 ms was c114ab0 | 1,417 and 22,020 ms | |
 | Every host stalls | 7f84365, 3dfea3b | Stored every event in three runs, which is **better than the new build** | |
 | An idle `./lantern dev` | 3dfea3b | 4.06, 3.85, 4.92 cores | [An idle replica](an-idle-replica.md) |
 | The outbox | 0d7e9f2; backlogs at 4386254 | From a commit to the page, p50 15 to 17 ms and p99 28 to 31. Backlogs drained about a tenth faster, and the application made 17,200 to 18,700 edits a second. All are **better than the new build** | [The outbox](outbox.md) |
@@ -68,7 +68,7 @@ All machines were AMD EPYC virtual ones.
 
 ### Link faults in 0.3.0
 
-Real processes in network namespaces on 8-core machines, with a rig that delays and drops real packets. Each figure is one run's p99, in milliseconds, over the worst 5 s from the fault, and runs alternated with 0.2.0's. `bench/links` runs cases like these on the dev cluster.
+Real processes in network namespaces on 8-core machines, with a rig that delays and drops real packets. Each figure is one run's p99, in milliseconds, over the worst 5 s from the fault, and runs alternated with 0.2.0's. `bench/regions/links` runs cases like these on the dev cluster.
 
 | Fault | Goal | 0.2.0 | 0.3.0 |
 |---|---|---|---|
@@ -96,7 +96,7 @@ Two regions of one replica, in network namespaces on a busy 32-core machine, wit
 
 ### Gateways and storms
 
-One virtual machine of 32 cores, with a home that publishes 150,000 events a second and peer TLS on. Each gateway has 15,000 viewers. In `freeze` and `death` four are real, with every delivery checked, and the rest are [light](../design/load-generator.md#light-gateways). In `sixty` and `crowd` all are light, and in `gateway` and `long` the one is real. Each range is of three runs of `bench/storms CASE`, alternating with 0.2.0.
+One virtual machine of 32 cores, with a home that publishes 150,000 events a second and peer TLS on. Each gateway has 15,000 viewers. In `freeze` and `death` four are real, with every delivery checked, and the rest are [light](../design/load-generator.md#light-gateways). In `sixty` and `crowd` all are light, and in `gateway` and `long` the one is real. Each range is of three runs of `bench/viewers/storms CASE`, alternating with 0.2.0.
 
 | | Case | 0.2.0 | 0.3.0 |
 |---|---|---|---|
@@ -304,7 +304,7 @@ The busiest ones, which send each batch to all the others, cost about the same a
 At d983b27: one server on 2 cores, 10,000 WebSocket viewers, 400 bytes of prose in each event. Lantern has its
 defaults and fsyncs; the peers write nothing to disk. Four set-ups ran at once on a 32-core virtual
 machine with a busy host, each on cores of its own, and a socket write cost about 14 µs. A ceiling is a rate held for
-8 s. The load came from a separate generator in C; `bench/compare` runs the same shapes, and on mixed
+8 s. The load came from a separate generator in C; `bench/peers/compare` runs the same shapes, and on mixed
 found the same ceiling for NATS (78,000 against 76,000, one run each). All three runs are shown.
 
 | | Lantern | 0.1.1 | NATS | Nchan | Goal | Median against the better peer |
@@ -327,7 +327,7 @@ and what was tried.
 
 ## Three replicas of one region
 
-*Quiet,* at 6d8adda: each replica on 2 cores, with `bench/publish-rate RATE ARRAY`. Three runs of
+*Quiet,* at 6d8adda: each replica on 2 cores, with `bench/publishing/publish-rate RATE ARRAY`. Three runs of
 each, all shown; nothing was lost. The first two rows ran at the same time, on one disk, for 20 s
 after 20 s of warm-up.
 
@@ -351,10 +351,10 @@ those disagree about which is better. Each figure is one run's p99 in ms, over 3
 
 One topic holds 20,000 events a second, but **its neighbours notice**: with 4,000 viewers of other
 topics, the p99 of all deliveries was 16, 16 and 22 ms, against 10, 11 and 12 without it
-(`bench/publish-rate 2000 100 --set topics=1000 --set viewers.count=4000 --set board.viewers=1 --set
+(`bench/publishing/publish-rate 2000 100 --set topics=1000 --set viewers.count=4000 --set board.viewers=1 --set
 board.rate=20000`; d912442, with another cluster on the machine).
 
-Against the baseline, in turns: `bench/publish-rate 40000 100 --set topics=20000 --set
+Against the baseline, in turns: `bench/publishing/publish-rate 40000 100 --set topics=20000 --set
 viewers.count=15000`, which gives 89,000 deliveries a second; 12 s after 20 s of warm-up.
 
 | | Baseline, 5c3ec39 | 6d8adda |
@@ -365,7 +365,7 @@ viewers.count=15000`, which gives 89,000 deliveries a second; 12 s after 20 s of
 
 ### Cold, starved, restarted and overloaded
 
-`bench/trouble SCENE`, with data in memory, on 8 cores of a machine that was shared and very busy. One
+`bench/regions/trouble SCENE`, with data in memory, on 8 cores of a machine that was shared and very busy. One
 run each unless more are shown; nothing was lost. Times are the p99 of acknowledgements.
 
 | | Goal | Now | 0.1.1 |
@@ -383,7 +383,7 @@ A gateway on 2 cores is ready 1.1, 1.2 and 1.3 s after launch, and without `lant
 | | Goal | Reached | Method |
 |---|---|---|---|
 | Longest time without an acknowledgement: leader killed; frozen; isolated | 1 s, aiming for 0.5 | 100 to 113 ms; 521 to 545; 507 to 542 | Five replicas, 500 publishes a second, not waiting for answers; 2 runs. In the simulator, a publish that was already sent to a silent leader is answered 504 and stored by its retry within 650 ms |
-| Elections in 10 minutes at 50,000 events a second | none | None after forming. 21,000 publishes got 429 in the last 25 s, as the shared disk ran short | `bench/publish-rate 50000 200` with 10,000 viewers on one 8-core machine; 1 run |
+| Elections in 10 minutes at 50,000 events a second | none | None after forming. 21,000 publishes got 429 in the last 25 s, as the shared disk ran short | `bench/publishing/publish-rate 50000 200` with 10,000 viewers on one 8-core machine; 1 run |
 
 ## The simulator
 
@@ -415,7 +415,7 @@ At 890aac8, 20,000 seeds (1 to 16,800 and 100,000 to 103,199) took about 2 core-
 
 ## Storms, slow readers and retention
 
-*Pinned,* at b89d69a, under the whole feed of 150,000 events a second. `bench/one-replica` runs the
+*Pinned,* at b89d69a, under the whole feed of 150,000 events a second. `bench/viewers/one-replica` runs the
 same workloads on one machine. The replica is home to one event in 201, so it remembers few keys.
 Nothing was lost, and no client was reset.
 
@@ -430,7 +430,7 @@ Nothing was lost, and no client was reset.
 | The same when calm | | | 34, 32, 35, 32, 30 |
 | Bytes from other replicas, against calm | no rise | | 1.00 times |
 
-*Quiet,* with `bench/one-replica` at 2ca1220, four runs took **3.1, 3.7, 3.4 and 3.3 s**. Those who stayed
+*Quiet,* with `bench/viewers/one-replica` at 2ca1220, four runs took **3.1, 3.7, 3.4 and 3.3 s**. Those who stayed
 had a p99 of 96, 146, 134 and 90 ms, against 45, 63, 54 and 61 when calm.
 
 These runs predate the shared passes; [0.3.0's runs](#gateways-and-storms) time those on a
@@ -479,7 +479,7 @@ have cached the virtual disk, hence the cap on it.
 
 ### Topics that are used once
 
-*Shared,* on cores that builds were also using: `bench/topic-churn 200`, one run. Each replica has 2 cores and is sized for 8 GiB.
+*Shared,* on cores that builds were also using: `bench/publishing/topic-churn 200`, one run. Each replica has 2 cores and is sized for 8 GiB.
 
 | | Goal | Reached |
 |---|---|---|
@@ -489,7 +489,7 @@ have cached the virtual disk, hence the cap on it.
 | Until an empty replica of another region has them all | | 74 s, in 2.3 GiB |
 | From a kill until it serves them again, with its files of heads out of the page cache | | 15 s |
 
-With cores of its own, `JAVA_OPTS=-XX:MaxRAM=1g bench/topic-churn 10` made 234,000 a second. A publish to an idle topic took 4.3 ms, and 10.7 at p99; while 191,000 new ones a second were made, **26 and 78 ms**.
+With cores of its own, `JAVA_OPTS=-XX:MaxRAM=1g bench/publishing/topic-churn 10` made 234,000 a second. A publish to an idle topic took 4.3 ms, and 10.7 at p99; while 191,000 new ones a second were made, **26 and 78 ms**.
 
 ## Link faults
 
@@ -497,7 +497,7 @@ At 890aac8, on one otherwise idle 8-core virtual machine for each run: regions o
 network that delays, caps and drops real 1,500-byte packets behind a queue of 100 ms. Lisbon's feed is
 48 Mbit/s in events of 8 KB, and takes 200 ms to Sydney, or 225 through Virginia. Each figure is the
 p99 of the worst 5 s from the moment of the fault, in ms. The two versions took turns, and all runs
-are shown. That rig is not in the repository; `bench/links` runs the same cases on the dev cluster.
+are shown. That rig is not in the repository; `bench/regions/links` runs the same cases on the dev cluster.
 
 | | Goal | Now | 0.1.1 |
 |---|---|---|---|
@@ -514,7 +514,7 @@ Sydney took in 1.23 times the feed's bytes with headers and parity, and 1.37 tim
 An earlier egress run, in which the machine stalled for 1.4 s, took **3,249**. Nothing was run with 40
 replicas a region.
 
-`bench/links` at 8e55e99, on the same machines; one run, or two where shown. Nothing was lost.
+`bench/regions/links` at 8e55e99, on the same machines; one run, or two where shown. Nothing was lost.
 
 | Case | Worst 5 s p99, ms | |
 |---|---|---|
@@ -590,7 +590,7 @@ Gateways moved too eagerly in those two, and new rules came of them; [the journa
 
 On one machine that was shared with other heavy work, at a third of that feed and on fewer topics:
 
-| | `bench/gateways 1 bench/workloads/…` | Result |
+| | `bench/viewers/gateways 1 bench/workloads/…` | Result |
 |---|---|---|
 | From launch to ready | `gateway.yaml` | 1.2 to 2.0 s |
 | 11,000 viewers and 19,000 deliveries/s, at 25,000 and 50,000 events/s | `gateway.yaml` | 0.53 and 0.56 core, two thirds of it in the kernel's loopback |

@@ -35,7 +35,7 @@ So a home's first switch turns on a hidden part, and a leader that finds that of
 
 ## One reader
 
-`bench/feed` has a Java reader of a home's feed in another region, with tokens, and checks each topic's order. Each line is one run of 720,000 events of 400 bytes, with every process on the same 6 cores of a busy machine.
+`bench/viewers/feed` has a Java reader of a home's feed in another region, with tokens, and checks each topic's order. Each line is one run of 720,000 events of 400 bytes, with every process on the same 6 cores of a busy machine.
 
 | The reader's region | Live at 30,000 a second: p50; p99; worst | Three replays, events a second |
 |---|---|---|
@@ -45,7 +45,7 @@ So a home's first switch turns on a hidden part, and a leader that finds that of
 
 The goals were to keep up, and to replay 90,000 a second, in a region with columns. That run missed both, though it gave every event in order. Seventeen cold JVMs shared the 6 cores, and two said that they were starved.
 
-So we ran `bench/feed 16` three times on a quiet machine of 32 cores, at 8405e460, with 900,000 events each. It used about 11 cores, and met both goals every time. The worst replay had only 3% to spare.
+So we ran `bench/viewers/feed 16` three times on a quiet machine of 32 cores, at 8405e460, with 900,000 events each. It used about 11 cores, and met both goals every time. The worst replay had only 3% to spare.
 
 | Live: p50; p99; worst | Three replays, events a second |
 |---|---|

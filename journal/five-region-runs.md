@@ -2,7 +2,7 @@
 
 ## The same changes on one machine
 
-`bench/steady` ran in turns, on a host that other tenants disturbed. It shows no gain. The generator called the last run of 6b1ac160 spoiled.
+`bench/viewers/steady` ran in turns, on a host that other tenants disturbed. It shows no gain. The generator called the last run of 6b1ac160 spoiled.
 
 | | 0.5.0 | 6b1ac160 |
 |---|---|---|

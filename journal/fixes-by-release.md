@@ -185,7 +185,7 @@ Latency after a link fault is as in 0.4.0, and a busy cluster uses about 6% more
 ### Faster
 
 - A replica serves its gateways with less than half the processor time.
-- Returning clients share passes over each lane, on several threads, and gateways get their pages still compressed. `bench/storms` times that, and `lantern bench --light-gateways` puts many gateways on a replica from one machine.
+- Returning clients share passes over each lane, on several threads, and gateways get their pages still compressed. `bench/viewers/storms` times that, and `lantern bench --light-gateways` puts many gateways on a replica from one machine.
 
 ### Smaller fixes
 
@@ -203,7 +203,7 @@ Latency after a link fault is as in 0.4.0, and a busy cluster uses about 6% more
 
 - `{"topic": T, "reset": true}` tells a topic's viewers to reload.
 - `lantern gateway` serves clients with no log and no vote, so connections can be added by starting a process. Run `lantern init` again for its certificates, and try it with `lantern dev --gateways N`.
-- `lantern dev` can lose, reorder and jitter packets, and cap a region's egress. `bench/links` times link faults.
+- `lantern dev` can lose, reorder and jitter packets, and cap a region's egress. `bench/regions/links` times link faults.
 - `lantern outbox` publishes a PostgreSQL outbox, and mends open pages after the database or a home loses history. Both publishers have `reset`, and `lantern publish` has `--reset`.
 - The client has React hooks, `onState` for each subscription, and any number of subscriptions to a topic. It loads with `require`, works in reactive proxies, and says why it cannot connect.
 - An example app, and files for nginx and HAProxy.

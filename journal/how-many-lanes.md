@@ -20,7 +20,7 @@ The spike gave each column whole homes, by a hash of the name. Uneven homes then
 
 ## Calm, with uneven homes
 
-`LANES=N bench/lanes 32`, on one machine of 32 cores: 30,000 events a second, and the quick compiler only. Each count ran twice, once with [rounds](idle-lanes.md) and once without. Those make no difference to a busy lane.
+`LANES=N bench/publishing/lanes 32`, on one machine of 32 cores: 30,000 events a second, and the quick compiler only. Each count ran twice, once with [rounds](idle-lanes.md) and once without. Those make no difference to a busy lane.
 
 | Lanes | Median replica, cores | Busiest | Acknowledgement p50, ms | Delivery p99, ms | Refused in 10 s |
 |---|---|---|---|---|---|
@@ -67,4 +67,4 @@ The wrong guess was that a leader's limit is its processor. Every trial before t
 ## Wrong turns
 
 - The first `two-caps` runs gave 207 ms with one lane. The scenario divided its load by eight whatever the count, so the caps never bound.
-- The first `bench/lanes` froze the region's first replica as its leader. That replica led no lane in any of the eight runs, so they say nothing of a leader's death.
+- The first `bench/publishing/lanes` froze the region's first replica as its leader. That replica led no lane in any of the eight runs, so they say nothing of a leader's death.

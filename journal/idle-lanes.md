@@ -17,7 +17,7 @@ An idle lane gets a no-op entry every 100 ms. Each costs every voter an fsync, a
 
 ## What it gains by itself
 
-The median idle replica of 32, in cores, with the quick compiler. Each figure is from one run of `bench/lanes`.
+The median idle replica of 32, in cores, with the quick compiler. Each figure is from one run of `bench/publishing/lanes`.
 
 | Lanes | Before | With rounds |
 |---|---|---|

@@ -72,7 +72,7 @@ reached.
 
 ## What is left
 
-`bench/trouble slow` counts the slow replica's own viewers, a third of all. The goal was a p99 of 250 ms
+`bench/regions/trouble slow` counts the slow replica's own viewers, a third of all. The goal was a p99 of 250 ms
 from 5 s on, with nothing refused. One run each, p99 in ms:
 
 | Busy loops on each core | | 5 to 10 s | 10 to 30 s | Refused, of 4.5 million |

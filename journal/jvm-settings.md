@@ -48,7 +48,7 @@ why. A 10 ms goal cannot be met, so G1 kept the young generation at its minimum 
 second, and the collector's share of the time kept asking for more heap.
 
 The young generation is now at least 40% of the heap, with more room for survivors, so collections
-are over 2 s apart and the entries die young. One run each of `bench/one-replica`, with the change
+are over 2 s apart and the entries die young. One run each of `bench/viewers/one-replica`, with the change
 to replay in the same commit:
 
 | Calm, 150,000 events a second | Before | After |

@@ -29,7 +29,7 @@ A simulated home of 20, with teams turned on at that size, and 4,800 events a se
 
 The gap between batches follows a leader's load, so here it grew from 6 ms to 17. That explains the later answers, and over half of the saving. At full load all gaps are 24 ms, and the saving is at most fourfold.
 
-On real processes, `LANES=8 bench/lanes 32` ran in turns with the build before, on one machine of 32 cores. The newer build also has [batches in flight](batches-in-flight.md).
+On real processes, `LANES=8 bench/publishing/lanes 32` ran in turns with the build before, on one machine of 32 cores. The newer build also has [batches in flight](batches-in-flight.md).
 
 | | Before | After |
 |---|---|---|

@@ -36,7 +36,7 @@ In the model (`ModelHome`, one seed), at three or four times the capacity:
 
 The last row is the price of excusing a slow home: a load just past the capacity looks like one for a few seconds at a time.
 
-`bench/flood 16`, with phases a little shorter than the file's, ran in turns on a quiet machine of 32 cores. The replicas had a core each, and were saturated. The new build lacked the rule for new doors. Figures are the ordinary projects', for each of three runs:
+`bench/publishing/flood 16`, with phases a little shorter than the file's, ran in turns on a quiet machine of 32 cores. The replicas had a core each, and were saturated. The new build lacked the rule for new doors. Figures are the ordinary projects', for each of three runs:
 
 | | Probes | Reports |
 |---|---|---|

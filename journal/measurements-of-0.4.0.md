@@ -39,7 +39,7 @@ A time is the worst pair of regions' p99 in its worst 5 s, unless it says otherw
 
 ## A replica
 
-One replica of 40 on 2 cores of a 32-core machine, with peer TLS and 2,000 sockets, and links with no delay. Three neighbours are real, and the rest are stand-ins, in [a separate rig](a-replica-and-its-floor.md#method). Its cores leave out the client port, the compiler and the index thread. The floor is the kernel's work alone, from `bench/replica-floor.c`. Of the p99, 12 to 24 ms is [the gap between batches](the-gap-between-batches.md).
+One replica of 40 on 2 cores of a 32-core machine, with peer TLS and 2,000 sockets, and links with no delay. Three neighbours are real, and the rest are stand-ins, in [a separate rig](a-replica-and-its-floor.md#method). Its cores leave out the client port, the compiler and the index thread. The floor is the kernel's work alone, from `bench/floors/replica-floor.c`. Of the p99, 12 to 24 ms is [the gap between batches](the-gap-between-batches.md).
 
 | | Goal | Floor | Reached | With two rigs on the machine, which saturated the stand-ins |
 |---|---|---|---|---|
@@ -52,17 +52,17 @@ One replica of 40 on 2 cores of a 32-core machine, with peer TLS and 2,000 socke
 
 | | Goal | Floor | Reached | Method |
 |---|---|---|---|---|
-| Cores of three replicas at 1,500 single publishes a second | 0.7 | 0.19 to 0.32 | **1.29, 1.26, 1.65** | `bench/small-region`, 8 cores. On a starved 32-core host, **1.13, 1.37, 1.52** |
+| Cores of three replicas at 1,500 single publishes a second | 0.7 | 0.19 to 0.32 | **1.29, 1.26, 1.65** | `bench/regions/small-region`, 8 cores. On a starved 32-core host, **1.13, 1.37, 1.52** |
 | Their acknowledgements' p99, ms | | – | 19, 20, 20 | The same |
-| Cores of an idle replica of 40, without the compiler | 0.04 | 0.005 to 0.025 | **0.154** | `bench/idle 40`, on a busy machine, before a small saving; one run |
-| Cores of an idle `./lantern dev` | 1 | – | **4.01, 3.97, 5.50** | `bench/idle dev`, 8 cores |
-| MB/s that a leader of 40 sends, at 30,000 events a second | | – | 17.7, 16.6, 15.4 | `bench/leaders 40`, on 32 saturated cores |
+| Cores of an idle replica of 40, without the compiler | 0.04 | 0.005 to 0.025 | **0.154** | `bench/regions/idle 40`, on a busy machine, before a small saving; one run |
+| Cores of an idle `./lantern dev` | 1 | – | **4.01, 3.97, 5.50** | `bench/regions/idle dev`, 8 cores |
+| MB/s that a leader of 40 sends, at 30,000 events a second | | – | 17.7, 16.6, 15.4 | `bench/publishing/leaders 40`, on 32 saturated cores |
 | From launch to ready, alone | | – | 1.4 to 2.0 s, in 108 to 118 MiB | 2 cores, without `lantern prepare`; six runs |
 | As one of 16, with the rest down | | – | 5.9 to 6.7 s, in 1,162 to 1,282 MiB | The same; three runs |
 
 ## Deliveries and storms
 
-One replica on 2 cores at the full feed, over loopback. In a storm (`storm.yaml`), 3,000 viewers stay and 15,000 return at once, each lacking about 24 events. *Cold* is a process's first storm. The viewers were [a separate client in C](port-costs.md#method); `bench/one-replica bench/workloads/storm.yaml` plays the same storm. `bench/port-floor` gave the floor before each run. Plain and TLS ran on different machines.
+One replica on 2 cores at the full feed, over loopback. In a storm (`storm.yaml`), 3,000 viewers stay and 15,000 return at once, each lacking about 24 events. *Cold* is a process's first storm. The viewers were [a separate client in C](port-costs.md#method); `bench/viewers/one-replica bench/workloads/storm.yaml` plays the same storm. `bench/floors/port-floor` gave the floor before each run. Plain and TLS ran on different machines.
 
 | | Goal | Floor | Reached | Median, in floors |
 |---|---|---|---|---|
@@ -82,7 +82,7 @@ The goals were set as 11, 13, 200 and 400 µs and 60 ms on a faster machine, and
 
 ### Beside NATS and Nchan
 
-One server at a time on 2 cores, with 10,000 WebSocket viewers. Lantern fsyncs; NATS core and Nchan write nothing to disk. There was one run on each of two slow machines, from a separate generator in C; `bench/compare` runs the same shapes. Lantern lost nothing.
+One server at a time on 2 cores, with 10,000 WebSocket viewers. Lantern fsyncs; NATS core and Nchan write nothing to disk. There was one run on each of two slow machines, from a separate generator in C; `bench/peers/compare` runs the same shapes. Lantern lost nothing.
 
 | Lantern over the better peer | Goal | First machine | Second |
 |---|---|---|---|
@@ -94,7 +94,7 @@ One server at a time on 2 cores, with 10,000 WebSocket viewers. Lantern fsyncs; 
 
 ## Overload
 
-Three replicas of one core, which store about 30,000 single events a second, are offered 2.5 times their capacity for 5 s. Publishers give up after 1 s, and try five times. The generator is a separate one in C, on an 8-core machine; `bench/goodput` offers such loads in steps. The floor is [what refusing costs](past-the-capacity.md#the-floor-that-refusing-sets), from `bench/refusal-floor.c`.
+Three replicas of one core, which store about 30,000 single events a second, are offered 2.5 times their capacity for 5 s. Publishers give up after 1 s, and try five times. The generator is a separate one in C, on an 8-core machine; `bench/publishing/goodput` offers such loads in steps. The floor is [what refusing costs](past-the-capacity.md#the-floor-that-refusing-sets), from `bench/floors/refusal-floor.c`.
 
 | | Goal | Floor | Reached |
 |---|---|---|---|
@@ -111,7 +111,7 @@ In one more run, whose machine waited 188 s for its host, **almost nothing was s
 
 | | Goal | Reached | Method |
 |---|---|---|---|
-| Events a second acknowledged within 1 s, from twice the capacity on | | 22,000 to 40,000; 10,000 to 17,000 as the overload begins | [`bench/goodput`](past-the-capacity.md#goodput-against-the-offered-load), with 16,000 connections a replica, on a busy 32-core machine; three runs |
+| Events a second acknowledged within 1 s, from twice the capacity on | | 22,000 to 40,000; 10,000 to 17,000 as the overload begins | [`bench/publishing/goodput`](past-the-capacity.md#goodput-against-the-offered-load), with 16,000 connections a replica, on a busy 32-core machine; three runs |
 | The share in time, in the 5 s after its last retry | All | **88 to 98%** | The same |
 | Simulated overloads that meet every limit | All | **58 and 63 of 64**. The rest were at over 3.4 times the capacity | `scripts/simulate FIRST 64 overload` |
 | A quiet project's p99, beside one that offers 3 million events a second and stores 184,000 | 50 ms | **68 ms**; **54 to 83** on earlier builds | Three 2-core replicas, in a separate rig; one run |
@@ -126,7 +126,7 @@ In one more run, whose machine waited 188 s for its host, **almost nothing was s
 |---|---|---|---|---|
 | One host of three is slow: the others' p99, ms | 50 | – | 34, 40, 39, 37, 39, 42 | 90,000 events a second, and six busy loops on each of its cores. A separate rig, on 8 cores |
 | A second slow host is found after, s | 2 | – | 1.3 in three runs | The same rig |
-| p99 of all viewers from 10 s on, with a third on the slow host, ms | 250 | – | 111. Earlier builds gave 79, and **381** with 35,167 publishes refused | `bench/trouble slow`, with 3 busy loops a core; one run each |
+| p99 of all viewers from 10 s on, with a third on the slow host, ms | 250 | – | 111. Earlier builds gave 79, and **381** with 35,167 publishes refused | `bench/regions/trouble slow`, with 3 busy loops a core; one run each |
 | The same with 12 loops | 250 | – | **4,293**, with 249,601 refused | The same; one run |
 | Every host stalls for 20 to 120 ms at a time: events that were sent and never stored | None | – | **700 to 3,100** of 46,000 in five runs of eleven, probably as 429s. In three more, on the slowest machine, p99 was **1.2 to 1.8 s**. Nothing acknowledged was lost | A separate rig, on 8 cores |
 | The hop to another column adds, ms | | – | 1.7 at p50, and 4 at p99 | A region of 40 on one 32-core machine, eased to 400 events a second from a home 30 ms away. A separate rig; three runs |
@@ -140,7 +140,7 @@ In one more run, whose machine waited 188 s for its host, **almost nothing was s
 
 ## Link faults
 
-The p99 of the worst 5 s from the fault, in ms, on a 200 ms link. The simulator's figures are of eight seeds of `scripts/simulate FIRST 8 strain FAULT`. The real processes ran in network namespaces, in a separate rig that delays and drops real packets; `bench/links` runs cases like these on the dev cluster. By arithmetic, a detour after a full queue has [a floor of about 630 ms](shedding-copies.md#the-problem).
+The p99 of the worst 5 s from the fault, in ms, on a 200 ms link. The simulator's figures are of eight seeds of `scripts/simulate FIRST 8 strain FAULT`. The real processes ran in network namespaces, in a separate rig that delays and drops real packets; `bench/regions/links` runs cases like these on the dev cluster. By arithmetic, a detour after a full queue has [a floor of about 630 ms](shedding-copies.md#the-problem).
 
 **Most real runs are noisy.** The 8-core machines were 97% busy in the cases with five regions. The 32-core one ran four cases at once, unless a cell says *alone*, and its measuring processes then stalled for up to 3 s.
 

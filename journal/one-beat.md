@@ -8,7 +8,7 @@ A replica of 40 was scheduled 8,300 times a second, and spent 0.14 core on sleep
 
 ## Among sixteen
 
-One replica of 16 had two cores and peer TLS. Four homes of one replica fed the region, with the load of `bench/region`: 3,000 events a second. Each change was turned off by itself, in three runs of 10 s. The figures leave out the compiler. Every run passed the generator's check.
+One replica of 16 had two cores and peer TLS. Four homes of one replica fed the region, with the load of `bench/regions/region`: 3,000 events a second. Each change was turned off by itself, in three runs of 10 s. The figures leave out the compiler. Every run passed the generator's check.
 
 | | Cores | Wake-ups a second: core | Apply | Slicer |
 |---|---|---|---|---|
@@ -27,7 +27,7 @@ The trial had a fault. Three such regions shared one machine and its disk, and n
 
 ## Among three
 
-Three replicas and the generator shared four cores of a busy machine, with the load of `bench/small-region`. They had the quick compiler, and their folders were in memory.
+Three replicas and the generator shared four cores of a busy machine, with the load of `bench/regions/small-region`. They had the quick compiler, and their folders were in memory.
 
 | | Cores of all three | Acknowledgement p50, ms | p99 |
 |---|---|---|---|
@@ -42,7 +42,7 @@ Three replicas and the generator shared four cores of a busy machine, with the l
 
 ## Against 0.5.0
 
-`bench/small-region` ran in turns with 6e6832d5 and 7cc069b6, on eight cores of a 32-core AMD EPYC machine. An idle dev cluster of the same build ran on the other cores. The newer build has all the release's other changes too.
+`bench/regions/small-region` ran in turns with 6e6832d5 and 7cc069b6, on eight cores of a 32-core AMD EPYC machine. An idle dev cluster of the same build ran on the other cores. The newer build has all the release's other changes too.
 
 | | 6e6832d5 | 7cc069b6 |
 |---|---|---|

@@ -22,7 +22,7 @@ What it taught:
 
 ## The same build on one machine
 
-Three runs each of `bench/steady`, in turns, of 0.5.0 and of 3c3069df, which is close to "before":
+Three runs each of `bench/viewers/steady`, in turns, of 0.5.0 and of 3c3069df, which is close to "before":
 
 | | 0.5.0 | 3c3069df |
 |---|---|---|
@@ -107,7 +107,7 @@ Three runs each, in turns. Other tenants disturbed every run of the first row bu
 
 | | 0.5.0 | 39c22aa9 |
 |---|---|---|
-| `bench/steady`, cores | 1.393, 1.395, 1.390 | 1.351, 1.379, 1.148 |
+| `bench/viewers/steady`, cores | 1.393, 1.395, 1.390 | 1.351, 1.379, 1.148 |
 | A small storm, ms | 1062, 995, 1037 | 996, 985, 1025 |
 | A quiet project's p99 beside a flood, ms | 84, 53, 72 | 123, 84, 112 |
 | That flood, stored a second | 171 to 192 thousand | 329 to 344 thousand |

@@ -39,7 +39,7 @@ The profile was flat, and its hottest lines were plain getters, so the time goes
 ## What failed
 
 - **Eight replicas that stood for forty, on four cores,** saturated them, and so did four replicas. Only the shape of their profiles was of use.
-- **`bench/core-thread 40` on one machine of 32 cores** got about 17 from its host. The old build's acknowledgements took 2.3 s, and five runs of six timed out, so it compared nothing.
+- **`bench/regions/core-thread 40` on one machine of 32 cores** got about 17 from its host. The old build's acknowledgements took 2.3 s, and five runs of six timed out, so it compared nothing.
 - **Those runs showed one thing.** While commits took over 200 ms, each lane sorted all its voters on every turn. That work began just when processors were short. It now runs once in 40 ms.
 
 ## On 40 real hosts
@@ -83,7 +83,7 @@ The loop also used to rest in the middle of a large frame, so each part of it wa
 
 ## Three replicas
 
-`bench/small-region` ran in turns with 0.5.0 on a quiet machine. The newer build has all the release's other changes too.
+`bench/regions/small-region` ran in turns with 0.5.0 on a quiet machine. The newer build has all the release's other changes too.
 
 | | 6e6832d5 | c280e7bb |
 |---|---|---|

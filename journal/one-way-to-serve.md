@@ -43,7 +43,7 @@ The first try lost on hand-overs, so this one adds none.
 
 **A wrong guess.** We expected to delete 600 lines, with `Watches` and `LiveFeed`. They turned out to be no copy of `Mirror`. They find the watched groups of a whole batch, which on the other path the serving replica's `Slicer` does. What the two shared was a topic's list of taps, which is now `Watchers`. The server is about as long as before.
 
-`bench/three-replicas`: three replicas of 2 cores, 36,000 viewers and 20,000 events a second. Four in five viewers leave for 20 s. The builds ran in turns on an otherwise idle machine of 32 cores, and lost nothing.
+`bench/regions/three-replicas`: three replicas of 2 cores, 36,000 viewers and 20,000 events a second. Four in five viewers leave for 20 s. The builds ran in turns on an otherwise idle machine of 32 cores, and lost nothing.
 
 | | Before | One core |
 |---|---|---|

@@ -22,7 +22,7 @@ entry that they name, and the follower would refuse them.
 
 ## By itself
 
-`bench/leaders 40`: one home of 40 with peer TLS, 30,000 events/s, on one 32-core machine. e1b3e0a
+`bench/publishing/leaders 40`: one home of 40 with peer TLS, 30,000 events/s, on one 32-core machine. e1b3e0a
 against the same with forwarding off, in turns, three runs each.
 
 | | Directly | Through forwarders |

@@ -10,7 +10,7 @@ Unless it says otherwise, a figure here is one run of that spike, on an 8-core v
 
 ## The floor that refusing sets
 
-`bench/refusal-floor.c`, and a server in C that refused everything under the same generator:
+`bench/floors/refusal-floor.c`, and a server in C that refused everything under the same generator:
 
 | µs to read a request and refuse it | Back to back | Under the generator |
 |---|---|---|
@@ -32,7 +32,7 @@ So storing 80% and refusing the rest within 100 ms cannot both be had from such 
 
 ![Goodput before and after the door](plots/goodput.svg)
 
-`bench/goodput`, three runs each, in turns, on a shared 32-core machine with a load average of 16 to 47. The publishers keep 16,000 connections open to each replica. From twice the capacity on, 22,000 to 40,000 events a second were acknowledged in time, against 0 to 13,000 before.
+`bench/publishing/goodput`, three runs each, in turns, on a shared 32-core machine with a load average of 16 to 47. The publishers keep 16,000 connections open to each replica. From twice the capacity on, 22,000 to 40,000 events a second were acknowledged in time, against 0 to 13,000 before.
 
 Two things are still poor with so many connections. The step in which the overload begins falls to 10,000 to 17,000. And in the 5 s after the last retry 88 to 98% of the load was in time, and not all of it. The cause of neither was traced. These sockets are past the three quarters at which refused publishers are closed, so the generator was also reconnecting.
 

@@ -13,7 +13,7 @@ Without TLS only a cold storm gained.
 ## Method
 
 Figures are from 2 cores of shared virtual machines, over loopback. Their speed drifts by up to two
-times within minutes, so `bench/port-floor` ran before each pair of runs.
+times within minutes, so `bench/floors/port-floor` ran before each pair of runs.
 
 A storm is `storm.yaml`, played by a small C client: 3,000 viewers stay, and 15,000 return within 250 ms,
 each lacking about 24 events. Every event is checked. A viewer's cost is all the process's CPU during

@@ -21,7 +21,7 @@ Two ghosts appeared while we worked through faults. A tab that returned and then
 
 ## Measured
 
-`bench/people presence`, once, on a 32-core machine that also ran `bench/people million` on other cores. One home of five replicas, each on two cores with 10,000 viewers. Every viewer joined one of 15,000 uneven rooms within 5 s, or a board of about 7,500, and changed its state every 10 s.
+`bench/viewers/people presence`, once, on a 32-core machine that also ran `bench/viewers/people million` on other cores. One home of five replicas, each on two cores with 10,000 viewers. Every viewer joined one of 15,000 uneven rooms within 5 s, or a board of about 7,500, and changed its state every 10 s.
 
 | | p50 | p99 | Most |
 |---|---|---|---|

@@ -28,7 +28,7 @@ Frames that one idle replica of 40 sends in a second, in the simulator, with fou
 
 In that build a leader still watched all its followers. It now watches only one whose acknowledgement is half overdue.
 
-Real processes gained little. These are three runs each of `WARM=20 bench/idle 40`, in turns on a quiet machine, with eight lanes a home.
+Real processes gained little. These are three runs each of `WARM=20 bench/regions/idle 40`, in turns on a quiet machine, with eight lanes a home.
 
 | Cores | Before | After |
 |---|---|---|

@@ -16,7 +16,7 @@ Two ideas failed on paper. One head for each home, holding the time of its lates
 
 ## A storm with each
 
-`bench/people replica` and `gateway`: five homes, 10,000 viewers with TLS on two cores, and 8,000 of them return three times. Four variants ran side by side on an idle 32-core machine, three times each. A switch in 69cbcce8 chose the variant.
+`bench/viewers/people replica` and `gateway`: five homes, 10,000 viewers with TLS on two cores, and 8,000 of them return three times. Four variants ran side by side on an idle 32-core machine, three times each. A switch in 69cbcce8 chose the variant.
 
 | | Replica: CPU seconds of three storms | Its MiB | Gateway: CPU seconds | Its MiB |
 |---|---|---|---|---|
@@ -33,7 +33,7 @@ We guessed that a head for each user would cost a storm much CPU. It did not, si
 
 ## A million
 
-`bench/people million`, once: two homes of one replica, each on two cores, with 512 calls under way.
+`bench/viewers/people million`, once: two homes of one replica, each on two cores, with 512 calls under way.
 
 | | Time | An answer: p50; p99 | Resident | Folder, with the unexpired log |
 |---|---|---|---|---|

@@ -37,7 +37,7 @@ Each row is one run in network namespaces, on three busy cores. The hot topic's 
 
 ## Three replicas behind a shipped proxy
 
-`bench/full-network/run` puts the cluster of `lantern init` and a proxy on one host, with the queue outside it. That found two more faults. Each cell is one run.
+`bench/viewers/full-network/run` puts the cluster of `lantern init` and a proxy on one host, with the queue outside it. That found two more faults. Each cell is one run.
 
 | Scene | Build | The quiet project's p99, ms | Would have reconnected: the crowd; the quiet project | Packets dropped | The crowd's Mbit/s |
 |---|---|---|---|---|---|

@@ -6,7 +6,7 @@ The goal was twice NATS's deliveries a second at a p99 of 100 ms, for half its C
 
 It had Lantern at 2.4 times NATS on mixed traffic. Its generator was what held NATS back.
 
-| `bench/compare mixed`, NATS | Thousand a second | µs a delivery |
+| `bench/peers/compare mixed`, NATS | Thousand a second | µs a delivery |
 |---|---|---|
 | As it was: 3 processes that sleep on their sockets, 96 publishing connections | 16 in a noisy run; 38 to 54 before | 55 |
 | One publishing connection a process | 38 | 54 |

@@ -13,7 +13,7 @@ Single runs differ by a factor of two, so only large gaps mean much.
 
 A thread that hangs in `fsync` reports nothing, so the disk is timed from the core, by how long the
 logs' synced positions stand still. The processor is timed by the gaps between turns. Both need no
-I/O, so the simulator runs them. The judgement took three tries, on `bench/trouble starved`:
+I/O, so the simulator runs them. The judgement took three tries, on `bench/regions/trouble starved`:
 
 | Rule | What happened |
 |---|---|
@@ -56,7 +56,7 @@ TLS, where a puller encrypts 39 copies a round, was not measured.
 
 An earlier trial of the ahead-of-time cache looked only at the time to start. This one trains it on a
 small cluster under load, so that it holds method profiles too. Each figure is one run's p99 in ms for
-the first 5 s of `bench/trouble cold`, in pairs that ran one after the other:
+the first 5 s of `bench/regions/trouble cold`, in pairs that ran one after the other:
 
 | | With the cache | Without |
 |---|---|---|

@@ -10,7 +10,7 @@ A calm replica of 40 took 1.07 cores, and should take 0.55. In ms a second, taki
 
 Eight replicas of two cores stood in four columns, on a quiet machine of 32 cores. Five homes of two lanes published 150,000 events a second, and batched as homes of 40 do. Four replicas each had 4,000 TLS viewers of 16 topics, and each ran another variant. The variants moved on by one replica in each of three runs. The figures are for 12 s, from 42 s after the load began. Then 70% of the viewers left for 5 s. Every run passed the generator's check.
 
-Processes on one machine share a monotonic clock, and so their beats. That hides the wake-ups that this entry is about, so each replica's beat was shifted by hand. `bench/columns` does not do that.
+Processes on one machine share a monotonic clock, and so their beats. That hides the wake-ups that this entry is about, so each replica's beat was shifted by hand. `bench/regions/columns` does not do that.
 
 The machine grew faster from run to run, so compare within a run. A replica's cost of cutting slices also depends on how many takers chose it.
 
@@ -44,7 +44,7 @@ Each source sends slices on its own beat. So three sources woke the taker's thre
 | `DigestTable` is rebuilt with a bitmap, fetches four cache lines, and takes one lock for a batch's keys | A table of 4.5 million keys, in ns a key, beside the old code on a busy machine: 309 to 271 in its first minute, and 502 to 436 once keys expire. The bitmap alone took the latter from 480 to 375 in another pair |
 | Tables are zeroed by writing | A page that was first read had faulted twice, and flushed every core's TLB. That was 2.5 of the apply thread's 54 ms in one profile. It shows nothing in a process with one thread |
 | Runs are sorted by radix | Not timed |
-| Data of under 10 bytes is not offered to zstd | 45 of the append thread's 237 ms in `bench/topic-churn` |
+| Data of under 10 bytes is not offered to zstd | 45 of the append thread's 237 ms in `bench/publishing/topic-churn` |
 
 Copies of other homes' lanes needed no change. They are synced only as a segment of 8 MiB is sealed. The 200 fsyncs a second were all the write-ahead log's, at most one for each batch of the replica's own home, so they fall with its lanes.
 
@@ -56,7 +56,7 @@ Those runs showed another fault. After four of the ten pauses, the thawed keeper
 
 ## New topics
 
-`bench/topic-churn` had 0.73 to 0.95 of 0.5.0's rate. **It has not won that back.** The builds made 3 million topics in turns, on two cores of a busy machine, with eight lanes and no ahead-of-time cache. The last build has the release's other changes too.
+`bench/publishing/topic-churn` had 0.73 to 0.95 of 0.5.0's rate. **It has not won that back.** The builds made 3 million topics in turns, on two cores of a busy machine, with eight lanes and no ahead-of-time cache. The last build has the release's other changes too.
 
 | | 6e6832d5 (0.5.0) | 81d68029 | d30b910f |
 |---|---|---|---|

@@ -50,7 +50,7 @@ again once it has left it, so no answer can be mistaken for another's.
 
 ## What the first build got wrong
 
-Figures are from `bench/storms`, on 32 virtual cores that other tenants shared.
+Figures are from `bench/viewers/storms`, on 32 virtual cores that other tenants shared.
 
 | Guess | What happened | Change |
 |---|---|---|

@@ -4,7 +4,7 @@ Figures are from 2 cores of a busy shared machine, over loopback.
 
 ## epoll or io_uring
 
-Both were built. io_uring came in ad78ee9, as Netty's transport behind a system property, and was measured at 224eccd. `bench/socket-floor.c` makes the same writes from C: 450 bytes to each of 10,000 sockets, 20,000 a second.
+Both were built. io_uring came in ad78ee9, as Netty's transport behind a system property, and was measured at 224eccd. `bench/floors/socket-floor.c` makes the same writes from C: 450 bytes to each of 10,000 sockets, 20,000 a second.
 
 | µs of CPU | epoll and `send` | io_uring | Runs |
 |---|---|---|---|

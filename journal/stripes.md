@@ -26,14 +26,14 @@ Fewer lanes are the largest saving of processor time, but the planner moved only
 
 The left column has six seeds, and three for the later figure. The right has one seed and two. It was taken before the last two wrong turns below were mended, and `StripesTest` now holds two lanes under 800 and 300.
 
-With the caps of `bench/links`, 32 Mbit/s each, on one seed:
+With the caps of `bench/regions/links`, 32 Mbit/s each, on one seed:
 
 | | 8 lanes | 2 lanes |
 |---|---|---|
 | From calm | 857, and 270 | 670, and 252 |
 | After a cut of 2 s | 5,794, and 3,604 | 4,839, and 2,590 |
 
-`bench/links two-caps` ran once for each build, on six cores, which were far too few: acknowledgements took 1.5 s before the fault began. Eight lanes took 3.0 s. Two took 14 s and were still falling behind, which led to the last of the wrong turns below. A second try, at a quarter of the load, did not finish in its time for either build. So **real processes have yet to show that stripes help**.
+`bench/regions/links two-caps` ran once for each build, on six cores, which were far too few: acknowledgements took 1.5 s before the fault began. Eight lanes took 3.0 s. Two took 14 s and were still falling behind, which led to the last of the wrong turns below. A second try, at a quarter of the load, did not finish in its time for either build. So **real processes have yet to show that stripes help**.
 
 ## What each step gained
 
@@ -63,7 +63,7 @@ With the time to drain and without the other half, seed 9002 took 860 ms, and wi
 
 A lane of a home of two carries four times the bytes. Its pull window, a copy's credit, what may wait to be applied and each read from disk were fixed, so a home's catch-up had a quarter of each. They now grow with the lane's share of its home.
 
-`bench/links healing`, with two lanes on those six cores, was over a second late for 14 s. Its control did not finish, so that shows no gain.
+`bench/regions/links healing`, with two lanes on those six cores, was over a second late for 14 s. Its control did not finish, so that shows no gain.
 
 ## A thin link that is the only way
 

@@ -22,7 +22,7 @@ The run with one lane refused 9% of its publishes, so it carried that much less.
 
 ## On one machine
 
-`bench/columns` ran three times each way on 32 cores, in turns. "Off" lacked the changes below, except the sweepers'. The host was noisy, and the first run did not keep up.
+`bench/regions/columns` ran three times each way on 32 cores, in turns. "Off" lacked the changes below, except the sweepers'. The host was noisy, and the first run did not keep up.
 
 | | Off | On |
 |---|---|---|

@@ -29,7 +29,7 @@ The three changes were measured only together.
 
 ## Old against new
 
-`bench/generator-storm`, with the replica always 0.5.0 on two cores, on a quiet 32-core AMD EPYC. Generators alternated three times. Both asked for heartbeats and round trips. *Starved* is two cores, each shared with two busy loops.
+`bench/generator/generator-storm`, with the replica always 0.5.0 on two cores, on a quiet 32-core AMD EPYC. Generators alternated three times. Both asked for heartbeats and round trips. *Starved* is two cores, each shared with two busy loops.
 
 | Generator's cores | | 99.9% back, s | Back in the first second | Longest stall, s | Own share that it reported, s | Said spoiled |
 |---|---|---|---|---|---|---|

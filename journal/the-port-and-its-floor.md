@@ -94,7 +94,7 @@ The markings are a count, and the times are within that machine's noise. An idle
 
 ## Beside NATS and Nchan
 
-**Lantern's half of the three rounds is missing, so no goal against the peers is shown.** Two changes had each added `lanes` to the benchmark's config file, and Lantern did not start with it. We had not tried `bench/compare` after changing that file, and no time was left for another run. The file is mended.
+**Lantern's half of the three rounds is missing, so no goal against the peers is shown.** Two changes had each added `lanes` to the benchmark's config file, and Lantern did not start with it. We had not tried `bench/peers/compare` after changing that file, and no time was left for another run. The file is mended.
 
 The peers' half ran on a quiet machine of 32 cores, four comparisons at a time, with NATS 2.9.10. Cells list the rounds. Other tenants took much of the machine in the first round of NATS on `wide` and `mixed`.
 

@@ -5,7 +5,7 @@
 6e6832d5 and 63927689 took turns, three times each, on one machine of 32 virtual cores. Both met the newer generator. Four loads ran side by side on cores of their own, and shared caches and a disk. So compare these figures only with each other.
 
 - **Storms.** Eight replicas stood in four columns. One had two cores and 11,000 TLS viewers, of whom half left for 4 s, four times. The other seven shared six cores with four homes, which published 20,000 events a second.
-- **Other servers.** `bench/compare` ran `wide` and `mixed`, with a warm-up of 18 s and five cores for each generator. Its ramp has steps of 20%.
+- **Other servers.** `bench/peers/compare` ran `wide` and `mixed`, with a warm-up of 18 s and five cores for each generator. Its ramp has steps of 20%.
 
 ## Results
 

@@ -41,7 +41,7 @@ In the last row, refusing is itself too much for the host. Only failing `/readyz
 
 ## On one machine
 
-`bench/first-storm` ran four replicas, with 5,500 returns each, on a quiet machine, in turns. The control is the same commit with the old library, the old limit of 5 s, and no giving way. The generator now looks like Chromium, so the control refuses too.
+`bench/viewers/first-storm` ran four replicas, with 5,500 returns each, on a quiet machine, in turns. The control is the same commit with the old library, the old limit of 5 s, and no giving way. The generator now looks like Chromium, so the control refuses too.
 
 | 99.9% of the first storm is back, s | Control | As built |
 |---|---|---|

@@ -4,4 +4,4 @@ client_tls: none
 peer_tls: none
 lanes: 2 # As `lantern init` writes.
 regions:
-  home: # bench/compare adds the replicas.
+  home: # bench/peers/compare adds the replicas.

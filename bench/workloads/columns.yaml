@@ -1,4 +1,4 @@
-# For bench/columns. The feed is the full one, and each of four replicas has the viewers of one in 40.
+# For bench/regions/columns. The feed is the full one, and each of four replicas has the viewers of one in 40.
 topics: 750000
 viewers: {count: 44000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 44, switches_per_s: 220}
 publish: {rate: 150000, skew: 0.6, array: 500, linger_ms: 2, connections: 300}

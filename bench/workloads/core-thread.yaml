@@ -1,4 +1,4 @@
-# For bench/core-thread. Every lane is written in every round, so replicas trade as many messages as
+# For bench/regions/core-thread. Every lane is written in every round, so replicas trade as many messages as
 # at the full load, though they are smaller. Most publishes are the large region's.
 region_weights: [8, 1, 1, 1, 1]
 topics: 20000

@@ -1,4 +1,4 @@
-# For bench/first-storm. Half of a replica's 11,000 viewers return at once, three times.
+# For bench/viewers/first-storm. Half of a replica's 11,000 viewers return at once, three times.
 # Each lacks about 25 events, as after 20 s of the full feed.
 topics: 100000
 region_weights: [1, 200]

@@ -1,4 +1,4 @@
-# For bench/flood. The flood is more than replicas of one core can store.
+# For bench/publishing/flood. The flood is more than replicas of one core can store.
 topics: 150000
 viewers: {count: 12000, topics_each: 6, skew: 0.6}
 publish: {rate: 15000, skew: 0.6, array: 500, linger_ms: 2, connections: 600}

@@ -1,4 +1,4 @@
-# For bench/lanes. The homes are uneven: one of the four small ones has half of their feed.
+# For bench/publishing/lanes. The homes are uneven: one of the four small ones has half of their feed.
 region_weights: [2, 4, 2, 1, 1]
 topics: 100000
 viewers: {count: 4000, topics_each: 6}

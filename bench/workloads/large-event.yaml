@@ -1,4 +1,4 @@
-# For bench/compression. 10,000 viewers of one topic get an event of 19 kB twice a second.
+# For bench/viewers/compression. 10,000 viewers of one topic get an event of 19 kB twice a second.
 topics: 1
 viewers: {count: 10000, topics_each: 1, skew: 0}
 publish: {rate: 2, skew: 0, connections: 2}

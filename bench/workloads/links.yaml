@@ -1,4 +1,4 @@
-# For bench/links, which adds the fault. Only Lisbon publishes its third of the rate, and that is
+# For bench/regions/links, which adds the fault. Only Lisbon publishes its third of the rate, and that is
 # 48 Mbit/s once compressed.
 topics: 768
 viewers: {count: 12, topics_each: 256, skew: 0}

@@ -1,4 +1,4 @@
-# For bench/one-leader. Its requests mix projects, as an outbox's do.
+# For bench/publishing/one-leader. Its requests mix projects, as an outbox's do.
 topics: 750000
 viewers: {count: 0}
 publish: {rate: 90000, skew: 0.6, array: 500, linger_ms: 2, connections: 600}

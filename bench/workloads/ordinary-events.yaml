@@ -1,4 +1,4 @@
-# For bench/compression. One replica's share of the main job, and then half its viewers return, twice.
+# For bench/viewers/compression. One replica's share of the main job, and then half its viewers return, twice.
 topics: 50000
 viewers: {count: 11000, topics_each: 6, skew: 0.6, reconnects_per_s: 11, switches_per_s: 55}
 publish: {rate: 7500, skew: 0.6, array: 500, linger_ms: 2, connections: 16}

@@ -1,4 +1,4 @@
-# For bench/region. At this rate every lane is written in every round, so replicas trade as many
+# For bench/regions/region. At this rate every lane is written in every round, so replicas trade as many
 # messages as at the full load, though they are smaller.
 topics: 20000
 viewers: {count: 1000, topics_each: 6}

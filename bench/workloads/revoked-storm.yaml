@@ -1,4 +1,4 @@
-# For bench/people. Other users are revoked, and then 8,000 viewers return at once, three times.
+# For bench/viewers/people. Other users are revoked, and then 8,000 viewers return at once, three times.
 topics: 750000
 viewers: {count: 10000, topics_each: 6, skew: 0.6}
 publish: {rate: 10000, skew: 0.6, array: 500, linger_ms: 2, connections: 20}

@@ -1,4 +1,4 @@
-# For bench/small-region: single publishes, of which nearly every one is watched.
+# For bench/regions/small-region: single publishes, of which nearly every one is watched.
 topics: 1000
 viewers: {count: 300, topics_each: 3}
 publish: {rate: 1500, connections: 256}

@@ -1,4 +1,4 @@
-# For bench/steady. Each of five replicas has the viewers and the deliveries of one in a region of 40.
+# For bench/viewers/steady. Each of five replicas has the viewers and the deliveries of one in a region of 40.
 # The feed is a quarter of the full one, which is the share that such a replica keeps.
 topics: 187500
 viewers: {count: 55000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 55, switches_per_s: 275}

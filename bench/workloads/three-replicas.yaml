@@ -1,4 +1,4 @@
-# For bench/three-replicas. Each topic has the rate that it has at full load, so a viewer that
+# For bench/regions/three-replicas. Each topic has the rate that it has at full load, so a viewer that
 # returns lacks as many events. One board has a crowd.
 topics: 100000
 viewers: {count: 36000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 36, switches_per_s: 180}

@@ -1,5 +1,5 @@
 # One home's share of the full load, in single publishes, on processes that have just started.
-# The first phase warms the generator, and bench/trouble then starts every replica again.
+# The first phase warms the generator, and bench/regions/trouble then starts every replica again.
 topics: 200000
 viewers: {count: 2000, topics_each: 6}
 publish: {rate: 30000, connections: 2000}

@@ -1,4 +1,4 @@
-# bench/trouble stops one replica of three, and starts it again.
+# bench/regions/trouble stops one replica of three, and starts it again.
 topics: 200000
 viewers: {count: 2000, topics_each: 6}
 publish: {rate: 60000, array: 500, linger_ms: 2}

@@ -1,4 +1,4 @@
-# bench/trouble slows one replica of three for 30 s. A third of the viewers start on it.
+# bench/regions/trouble slows one replica of three for 30 s. A third of the viewers start on it.
 topics: 200000
 viewers: {count: 6000, topics_each: 6}
 publish: {rate: 90000, array: 500, linger_ms: 2}

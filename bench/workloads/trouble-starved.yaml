@@ -1,4 +1,4 @@
-# bench/trouble starves one replica of three for 25 s.
+# bench/regions/trouble starves one replica of three for 25 s.
 topics: 200000
 viewers: {count: 2000, topics_each: 6}
 publish: {rate: 120000, array: 500, linger_ms: 2}

@@ -10,4 +10,4 @@ Counting the waits would have mended this case and kept the gain. But `flush` wo
 
 **Tests.** `RandomWiresTest` plays wires with and without TLS, on sockets that take any number of bytes, with small budgets and a disk that the seed steps. With the bursts in place, its fourth seed failed. `StalledReadersTest.slowReadersGetEachByteOnce` shows it on real sockets. Its first form, with one reader whose every event went to disk, passed on the faulty code: the first event must end from memory, and another reader must then push the second to the disk.
 
-**Cost.** The 2 to 4% of the port's time, under a steady TLS load, that the bursts had been measured to save. `bench/steady` ran three times each, in turns, on an otherwise idle machine of 32 cores. A replica took 1.117 cores at 248eaef7 (1.088 to 1.139), and 1.158 at 944f715b (1.145 to 1.182). That 3.7% is the cost of all the fixes between those commits together. The generator spoiled the run that gave 1.088.
+**Cost.** The 2 to 4% of the port's time, under a steady TLS load, that the bursts had been measured to save. `bench/viewers/steady` ran three times each, in turns, on an otherwise idle machine of 32 cores. A replica took 1.117 cores at 248eaef7 (1.088 to 1.139), and 1.158 at 944f715b (1.145 to 1.182). That 3.7% is the cost of all the fixes between those commits together. The generator spoiled the run that gave 1.088.

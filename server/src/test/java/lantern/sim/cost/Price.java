@@ -20,7 +20,7 @@ public enum Price {
   PEER_WRITE(35, false),
   /** Calm: the core's 18 in receiving and the other half of its TLS, for 2,000 reads. */
   PEER_READ(20, false),
-  /** From bench/replica-floor.c and the ciphers' speed: 15 for 28 MB through TLS and to files. */
+  /** From replica-floor.c and the ciphers' speed: 15 for 28 MB through TLS and to files. */
   PEER_KILOBYTE(0.5, true),
   /** Calm: 34 in the files of the write-ahead log, for 320 writes with an fsync each. */
   FILE_WRITE(30, false),
