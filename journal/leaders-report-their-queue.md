@@ -61,17 +61,26 @@ Neither build reliably keeps half of its capacity there. Reading and refusing 15
 
 A region of 24 on real hosts, with the same build, refused nothing through a storm, a healed cut, six starved hosts and eight deaths. It had no control, and other changes too. It refused 63,000 in its cold start: see below.
 
+**One scene got worse.** All three replicas of a home were moved onto one core, and flooded from then on. Two pairs ran in turns on a busy machine, whose recorder stalled for up to 2 s. The control is 8405e460, so other changes differ too:
+
+| | Control | Reports |
+|---|---|---|
+| The flood's events stored | 243,000; 160,000 | 115,000; 68,000 |
+| A quiet project's publishes that failed | 16 of 396; 18 of 389 | 43 of 235; 37 of 293 |
+
+It was not traced. The suspects are a new door's large window, and the leader's wait for its own disk, which grows with the load when processors are short. Either would let too much in.
+
 ## What each change gains
 
 | Change | By itself |
 |---|---|
 | Reports, with a floor of 32 KiB | The model's first two rows |
 | A reply's own delay counts as queued | A leader's full network had passed for base. One `overload` scene's quiet project then passed |
-| No excuse for a door that is flooded | 8 of 14 hard `overload` worlds stored a quiet project late. None of those 8 did afterwards |
+| No excuse for a door that is flooded | 8 of 14 hard `overload` worlds stored a quiet project late, and afterwards none of those |
 | First attempts that fit wait as when calm | 980 refused beside retries, and then none |
 | A queue's rate needs two periods | `StalledHomeTest` refused about 25 in two worlds of three, and then none in four |
-| A commit that is no quicker for half the load is unloaded | With followers slow by up to 400 ms from a cold start, 4,325 refused, and then none |
-| A new door's window | The model's 24 cold starts refused up to 5,287 each, and then none |
+| A commit that is no quicker for half the load is unloaded | With followers slow by up to 400 ms from a cold start, 4,325 refused, and then none. Two constants changed with it |
+| A new door's window | Seven of the model's 24 cold starts refused up to 5,287, and then none. It has not been measured on real hosts |
 
 ## What failed, and my wrong guesses
 
