@@ -80,7 +80,7 @@ It was not traced. The suspects are a new door's large window, and the leader's 
 | First attempts that fit wait as when calm | 980 refused beside retries, and then none |
 | A queue's rate needs two periods | `StalledHomeTest` refused about 25 in two worlds of three, and then none in four |
 | A commit that is no quicker for half the load is unloaded | With followers slow by up to 400 ms from a cold start, 4,325 refused, and then none. Two constants changed with it |
-| A new door's window | Seven of the model's 24 cold starts refused up to 5,287, and then none. It has not been measured on real hosts |
+| A new door's window | Eight of the model's 24 cold starts refused up to 5,287, and then none. It has not been measured on real hosts |
 
 ## What failed, and my wrong guesses
 
