@@ -51,6 +51,22 @@ In the last row, refusing is itself too much for the host. Only failing `/readyz
 
 The three changes were not timed apart. By arithmetic, [the library](a-cheaper-handshake.md) explains about a quarter of the first row's gain.
 
+## Beside 0.7.0
+
+The same benchmark then ran edbbb39e, with all its other changes, in turns with ba699b99, under one generator. The aim was a first storm of 0.6 times the length. **It is missed: the two cannot be told apart.**
+
+| | 99.9% back, s: 0.7.0 | edbbb39e | p99 of those who stayed, ms: 0.7.0 | edbbb39e |
+|---|---|---|---|---|
+| One replica | 3.0, 3.1, 3.3 | 2.7, 3.0, 3.1 | 46, 54, 51 | 42, 64, 80 |
+| Four | 4.9, 4.0, 3.9 | 4.0, 4.1, 4.6 | 120, 71, 65 | 70, 76, 88 |
+| Four, one with half its cores | 6.0, 5.3, 4.4 | 5.9, 5.1, 4.8 | 191, 83, 75 | 181, 97, 98 |
+
+No run lost an event or had a timeout. The p99 is over the 14 s from the storm's start.
+
+- The slow replica costs 1.1 to 1.5 times, against a limit of two. 0.7.0 does as well here, since it refuses what looks like Chromium after 5 s, and this storm lasts about that long. The new rule should show only where that limit is far from the storm's length.
+- The last two rows ran side by side, on 16 cores each. The generator may have added 0.5 to 1.1 s to them, and it called the return spoiled in two runs of each build.
+- The new build inflates the viewers' requests and deflates some events, which 0.7.0 declines. That may be where the gain of the last section went. It was not traced.
+
 ## On 24 real hosts
 
 One run of 4ca1f458, which has much else that is new, had 78,656 returns. Half were back in 3.2 s, and 99.9% in 8.1. None timed out, and 32,579 dials were refused, by 13 replicas. The p99 of all deliveries was 0.83 s.
