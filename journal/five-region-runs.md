@@ -1,5 +1,42 @@
 # Five regions of 40, on real machines
 
+[The newest run](where-the-time-goes.md#five-regions-of-40) has its own entry.
+
+## The run of 0.5.0
+
+These are figures of 0.5.0, from **one run**, so their spread is unknown. 200 replicas took 150,000 events a second and made 3 million deliveries a second to 2 million viewers. The load generator checked 663 million deliveries of 32.7 million acknowledged events. None was lost, repeated or out of order.
+
+| What happens | Result |
+|---|---|
+| Calm | 0.47 s; 0.39 s over the whole 20 s |
+| An acknowledgement, when calm | 47 ms at p50, and 111 ms at p99 |
+| A replica's processor time, when calm | 1.05 cores at the median, and 1.33 on the busiest |
+| The first 5 s of load | 1.9 s, and 33,000 publishes were refused |
+| The longest link is cut for 3 s in every 5 | 0.92 s |
+| 600,000 viewers return at once, after 20 s away | **99.9% were back after 11.9 s.** Delivery took 1.1 s meanwhile |
+| One home publishes 2.5 times as much, while its longest link is capped at 50 Mbit/s | 1.5 s, and 291 publishes were refused |
+| 5,000 readers stall | 0.54 s |
+| A region returns from a 20 s cut | **Every region was level after 27 s** |
+| Pairs of regions that were never cut, during that return | **1.9 s**, and 3.2 s into one region whose hosts were starved. 34,000 publishes were refused, and 43,000 viewers were sent to other replicas |
+
+The aim is a second or two, even in trouble. The returning viewers and the returning region miss it.
+
+### Its method
+
+The [`lantern bench`](../design/load-generator.md#on-many-machines) of 0.5.0 played the load and the faults of [`five-regions.yaml`](../bench/workloads/five-regions.yaml) from 100 machines of 4 cores.
+
+- Each replica had a shared virtual machine of 4 cores, and was pinned to 2 of them. Clients used tokens and TLS, and peers used TLS.
+- Round trips were 400 ms between Lisbon and Sydney, and 80 to 300 ms between other regions. Each pair of regions had 250 Mbit/s.
+- `lantern prepare` had been run, and the replicas started 90 s before the load.
+
+Your cluster may do worse, for these reasons:
+
+- **The network had cores of its own.** It was a tunnel that took 0.6 of a core when calm, outside Lantern's two. The MTU was 9,000.
+- **The load was even, and short.** Viewers and homes were spread equally over the regions, on 750,000 topics. The run ended before any event expired.
+- **Real pages cost more.** The viewers sent no heartbeat every 2 s, and there was no load balancer.
+
+Two things counted against Lantern. Other tenants took 0.1 of a core from the median host, and up to 1.8. The load generator's threads were full in the first 2 s of the storm, so part of the storm's time is the generator's.
+
 ## The same changes on one machine
 
 `bench/viewers/steady` ran in turns, on a host that other tenants disturbed. It shows no gain. The generator called the last run of 6b1ac160 spoiled.

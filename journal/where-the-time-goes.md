@@ -7,13 +7,40 @@
    **Six.** ba699b99 ran once, with two load hosts of each size. In the storm, timers ran 79 and 146 ms late at the p99 on four cores, and 11 and 12 ms on six. The generator's own part of a return was 1.5 and 3.0 s, against 0.3 and 0.4. The generator takes one core, and the tunnel 1.6. It cost 4 core-hours.
 2. What does a replica of 40 take with two lanes, and with eight? Do ten starved hosts still make the region late, and are a heal and the death of 13 no slower? One machine holds 16 one-core replicas with no distance between them, so it cannot say. One region of 40 can, beside ba699b99 on the same hosts.
 3. Where does the time go at the full size, and what breaks there? Only five regions have five large homes, and links that fail one at a time.
+
+   [Below](#five-regions-of-40).
 4. Is a full host slow to commit because the kernel gives the core thread no more than it gives a shard or the compiler? On forty real hosts every busy thread got about a quarter of a core. One machine has no tunnel, and no room for a large region on two cores each. A region of 24 is the smallest whose replicas do the work of forty's.
 
    **In part.** [The trials](a-slower-beat-on-a-full-host.md) took 123 core-hours, on two sets of hosts. The second also showed what the changes to storms, healing and refusals do where packets are dear.
 
+## Five regions of 40
+
+**This is the full size:** 200 replicas, 2 million viewers and 150,000 events a second, on 350 hosts of four cores. c3354949 played `five-regions.yaml` once. It checked 756 million deliveries with no violation, and the generator spoiled no phase. [The manual](../docs/performance.md#five-regions-of-40) has the method.
+
+It took 279 core-hours, of which 122 went on starting the hosts. A control would have cost 150 more, and left too little for a run of the final design. So there is none, and nothing here says whether 0.7.0 would have done better.
+
+| Phase | Limit | Took | Half of the replicas | 90% | Last | Computing; in the kernel | Threads waiting for a processor | Disk | The last one |
+|---|---|---|---|---|---|---|---|---|---|
+| The first 5 s | 0.2 | 4.1 | 3.6 | 4.0 | 4.6 | 1.31; 0.40 | 3.7 | 0.00 | A slower host: 1.0 core stolen, against 0.13. But all were late alike |
+| The next 30 s | 0.2 | 9.7 | 6.5 | 7.1 | 12.7 | 1.02; 0.40 | 2.7 | 0.01 | A slower host, which sent its viewers away: 0.35 stolen, against 0.10 |
+| Calm: a delivery | 0.2 | 0.40 at p50, and 3.5 at p99 | 1.3 | 1.6 | 6.3 | 0.85; 0.42 | 2.2 | 0.02 | A slower host: 1.2 stolen, against 0.07 |
+| A link flaps | 0.63 | 1.9 | 1.2 | 1.5 | 3.0 | 0.78; 0.38 | 1.7 | 0.02 | A slower host: it needed 1.5 cores for what took the median 1.2 |
+| A storm: 99.9% back | About 1 | 11.1, and half in 4.3 | 10.0 | 11.4 | 16.9 | 1.18; 0.42 | 3.7 | 0.01 | A slower host: 0.40 stolen, against 0.17 |
+| A burst on a capped link | 0.63 | 5.6 | 2.5 | 4.4 | 9.8 | 0.84; 0.43 | 2.3 | 0.02 | A slower host: 1.9 stolen |
+| Readers stall | 0.2 | 2.1 | 1.3 | 1.5 | 3.1 | 0.80; 0.42 | 1.9 | 0.02 | A slower host: 0.33 stolen, against 0.04 |
+| The backlog of a 20 s cut | 4.5 | 20 | 17 | 21 | 24 | 0.82; 0.39 | 1.9 | 0.02 | Its puller waited 18 s for the link or its sender |
+| Ten hosts starved | 0.2 | 4.6 | 3.3 | 3.7 | 11.7 | 0.76; 0.38 | 1.8 | 0.02 | One of the ten. But half of all 200 had 3.3 s, so they waited for Oregon's lanes |
+
+Times are in seconds. The columns and the limits are [as for one region](#where-it-went-at-58ba072e-with-eight-lanes), with two exceptions. A flap or a cap needs its detection and a detour. The backlog's three times are those of the lanes' pullers, from the heal's scheduled second; the links came back about 5 s after it, and "Took" counts from then. The median load host of each region saw nearly the same p99 as the totals, so these are not the load hosts' stalls.
+
+- **No host was idle, and none was quite full.** The median replica had 1.2 cores, and its host's tunnel 1.4. Two of its threads were waiting for a processor at any moment.
+- **The trouble is shared.** Half of the replicas had 1.3 s when calm, which is most of the way to the 90%. A region of 24 had 0.6 s. The likely reason: forty lanes each depend on a leader, forwarders and four pullers, and among 200 hosts some of those are always slow.
+- **What stands in the way** is that, and a replica that still takes five times its floor. [A reading of the logs](reading-the-second-five-region-run.md) follows each row.
+- On 2 of 200 hosts the training lost a port to an outgoing connection, it seems: both ports were above 16,384, and `FreePorts` assumes that the kernel lends none under 32,000. Their caches were kept.
+
 ## One region of 40
 
-**This is a fifth of the full size.** Question 3 is open. The first run here was so much worse than 0.7.0 that five regions would have shown the same fault at four times the price, and the budget has room for about two such runs.
+**This is a fifth of the full size,** and an earlier build.
 
 `noisy.yaml` ran on the layout `one-region`: 440,000 viewers, 150,000 events a second, 400 ms to Lisbon and back, and an MTU of 9,000. There were two sets of 96 hosts, and each column is one run. All six checked about 140 million deliveries, with no violation. The cut came 3 s late in the first run, and up to 3 s early in the others. The two sets took 280 core-hours.
 
