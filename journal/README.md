@@ -215,6 +215,21 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The relay's share of the core thread](the-relays-share-of-the-core.md)
 - [Where the time goes](where-the-time-goes.md)
 
+## Storms, healing and overload
+
+- [A slower beat on a full host](a-slower-beat-on-a-full-host.md)
+- [A cheaper compiler](a-cheaper-compiler.md)
+- [Requests on the beat](requests-on-the-beat.md)
+- [Turning a crowd away](turning-a-crowd-away.md)
+- [A cheaper handshake](a-cheaper-handshake.md)
+- [A backlog moves one step for each round trip](a-step-for-each-round-trip.md)
+- [TCP on a long link, and a full link that passed for a small one](tcp-on-a-long-link.md)
+- [Margins on bad links](margins-on-bad-links.md)
+- [Leaders report their queue](leaders-report-their-queue.md)
+- [Room for peers on a full network](room-for-peers.md)
+- [Tests that raced](tests-that-raced.md)
+- [Reading the second five-region run](reading-the-second-five-region-run.md)
+
 ## Sources
 
 - [Where the server and its dependencies disagreed](dependencies.md)
