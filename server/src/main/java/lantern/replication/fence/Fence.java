@@ -249,7 +249,7 @@ public final class Fence implements Endpoint {
       memory = memory.withHeirs(message.heirs(), own.tenure().id());
       if (call.dialled != null && !call.dialled.equals(home)) {
         hasAnswer = true;
-        find(message, call.addresses);
+        find(message, call);
       }
     }
     if (!message.isExempt() && memory.endOf(message.tenure()).orElse(null) instanceof Sighting end)
@@ -286,12 +286,19 @@ public final class Fence implements Endpoint {
   }
 
   /** Takes the answer of a replica that was dialled at the address which the config file gives. */
-  private void find(FenceMessage answer, Map<ReplicaId, String> addresses) {
+  private void find(FenceMessage answer, Call call) {
     if (!speaksForItsHome(answer)) return;
     var tenure = answer.holding().tenure();
-    if (tenure.isOrdered() && !memory.hasFound(tenure.id())) replace(memory.foundOf(answer.home()));
+    if (!memory.hasFound(tenure.id())) {
+      if (call.isOvertaken) {
+        call.link.close();
+        return;
+      }
+      links.noteFoundBy(call, answer.home());
+      if (tenure.isOrdered()) replace(memory.foundOf(answer.home()));
+    }
     replacePredecessorsOf(tenure, answer.home());
-    memory = memory.finding(answer.holding().asSighting(answer.home()), addresses);
+    memory = memory.finding(answer.holding().asSighting(answer.home()), call.addresses);
     noteHeir(answer);
   }
 

@@ -59,6 +59,9 @@ final class FenceLinks {
     @Nullable FenceMessage heard;
     private @Nullable FenceMessage told;
 
+    /** Since it was dialled, another call has found a new tenure. Its answer may be the older. */
+    boolean isOvertaken;
+
     private Call(
         Link link, @Nullable Region dialled, long inItsPlace, Map<ReplicaId, String> addresses) {
       this.link = link;
@@ -139,6 +142,10 @@ final class FenceLinks {
     var call = calls.computeIfAbsent(link, _ -> new Call(link, null, 0, Map.of()));
     call.heard = message;
     return Optional.of(call);
+  }
+
+  void noteFoundBy(Call finder, Region region) {
+    for (var call : to(region)) call.isOvertaken |= !call.equals(finder);
   }
 
   List<Call> answering(long nowNanos) {

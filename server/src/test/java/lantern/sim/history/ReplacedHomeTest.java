@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
+import lantern.base.peer.Service;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.replication.fence.FenceMemory;
@@ -28,6 +29,7 @@ import lantern.sim.Host;
 import lantern.sim.Machine;
 import lantern.sim.Replacement;
 import lantern.sim.Settings;
+import lantern.sim.Watcher;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -705,6 +707,42 @@ class ReplacedHomeTest {
     world.runFor(ofSeconds(15));
 
     fresh.forEach(it -> assertFalse(isFenced(it)));
+  }
+
+  @Test
+  void aLateAnswerOfAWipedMachineDoesNotFenceItsNextHome() {
+    create(1, 1);
+    var machine = old.getFirst();
+    var other = far.getFirst().kill();
+    world.judge.excuseLoss(home);
+    world.orders.areWaived = false;
+    formWithAnOrder(machine.wipe().start());
+    world.wires.path(machine, other).hasStaleName = true;
+    var mends = new ArrayList<Runnable>();
+    world.watchers.add(
+        new Watcher() {
+          @Override
+          public void sent(
+              Machine from, Machine to, Service service, byte[] frame, boolean abandoned) {
+            boolean isAnswer =
+                service == Service.FENCE && from.equals(machine) && frame.length > 60;
+            if (isAnswer && mends.isEmpty()) mends.add(world.isolate(old));
+          }
+        });
+    other.start();
+    world.runUntil("its answer is held up", () -> !mends.isEmpty());
+
+    // TCP sends that answer again after 6.2 s, by when a new call has found the next home.
+    world.time.after(ofMillis(4500).toNanos(), mends.getFirst());
+    formWithAnOrder(machine.wipe().start());
+    world.runFor(ofSeconds(10));
+
+    assertFalse(isFenced(machine));
+  }
+
+  private void formWithAnOrder(Machine alone) {
+    world.runFor(ofMillis(100)).orders.give(true, List.of(alone));
+    store(alone);
   }
 
   @Test
