@@ -162,3 +162,52 @@ Yes, and in more cases than [its entry](bugs/unheard-home-is-not-fenced.md) gave
 | Suspect folders are taken back again | That eases the second case above. `soDoOldFoldersThatHaveBegunANewEpoch` is marked, so its bug is open again, as it was at 81d68029, and is listed |
 | `ReplacedHomeTest`'s `assertFencedForGood`; `RecoveryTest`, with 80 events | Stricter, and as strict |
 | Mutants of the fence, stripes, admission and settings that name other tests | As strict: the rules broken are the same, and the former tests stay. But `HiccupTest` no longer makes a queue stand. And in the former test of settings, the other regions never hear the restored log, which **nobody has explained** |
+
+## A fourth reading, from 8405e460 to 5123713f
+
+A fourth model, which wrote none of them, read the changes to tests, judges, models and mutants. It also read the known issues, the promises, the API's page and the libraries' pages, but not the other guides. It built and ran nothing.
+
+### Weaker
+
+| Check or promise | What it no longer asks |
+|---|---|
+| `Crossings` | That a piece crosses once to a replica which is barred from its home. Any number of copies to that replica now pass, for which a like change was [refused above](#further-excuses-that-were-proposed). Only a copy that comes after the bar is lifted needs the excuse |
+| `UntoldSocketsTest`, both tests | That the lobby copes by itself. The limits are the same, but the neighbours now say that they have room. A storm on every replica keeps a row, and has no marked test |
+| `BroadcastsTest`, while packets are lost | Exactly four more copies. One to four now pass |
+| The console's demo board | `live` within 3 s. It has 60 s, which still catches the bug, since that was permanent |
+| The simulator's lobby | That viewers cannot be told from publishers. All now count as browsers, so the starved scenes no longer play viewers behind a TLS proxy |
+| Two mutants, of the leader's queue and of a backlog's steps | To be caught by a scenario. Their successors name unit tests of the formulas |
+| Refusals within 1 s | A link's queue held a publish for at most 1 s, and now holds it until its deadline of 3 s, unless it is a heavy one for another region. Queues refuse early only once they have stood for 1 s. **That is further from the contract.** The known issues also dropped that a refusal from another region can take over a second, though that wait remains |
+| A busy replica answers an event stream with 200 and `retry:` | Under TLS, it may now cut a browser off before the handshake. **That departs from the contract.** Chromium dials again, Firefox is spared, and [Safari was not tried](turning-a-crowd-away.md#wrong-guesses) |
+| A client leaves a silent socket after 4 s | It takes 12 s if the replica was late before it froze. The contract allows that, but the client's page still said 4 |
+| The fence | By its author's account, standing aside begins 3 s later, and an abandoned replacement that may be the first is only shunned |
+
+### The rest
+
+| Change | Verdict |
+|---|---|
+| `GreedyClientsTest`'s pipeline | As strict: the bound is the same, and the crowd now really waits on that thread |
+| `DatagramSocket` | As strict, but for the machines that share an id. It now forgets the largest size at a restart |
+| `FaintEvidenceTest`, `PublishTest`, the outage in `connection.test.ts`, `scripts/check-release`, CI's 2,000 seeds | As strict |
+| `seals.test.ts`, `Judge`, `CountersTest` | Stricter. `CountersJudge` is off in random worlds, where it fails 2 of 90 |
+| The admission models, `ProposalQueueLimitTest`, and the mutants of deleted code | Planned. The models' loads and limits are the same |
+| `LatePortTest`, `Onlooker`, `ClientTimersTest`, `FirstBytesTest`, `PastCapacityTest` | Planned. The model clients wait and dial as the real ones now do |
+| Pings with `next_bytes` and no large frame; quicker redials | Within the contract. The waits are still random |
+| The shorter pages of the API and the libraries | Details went, but no promise was seen to go |
+
+No way was seen for the changes to the fence, the relay, publishing, delivery or the port to lose, repeat or skip an event. The three new fields, in stored outcomes, credentials and heartbeats, each end a message or a list's item, where 0.7.0 skips them. No new test was seen to depend on the scheduler.
+
+### The known issues
+
+"Overload" had 24 rows in 0.7.0, 28 at 8405e460, and now has 14. None of the 14 that went was merely moved.
+
+| Rows | Evidence |
+|---|---|
+| 7 | The marked test runs unmarked in CI, with the same limits. One is a flood's slowing a quiet project in a model. On real processes that [got worse](../docs/known-issues.md#overload), and `known-overload` now says so |
+| 4 | Unmarked with the same limits, but in `HeavySeedsTest`, which CI does not run |
+| 2 | They had no test, and now have: the late port, whose cliff has only moved to about 11 s, and the allowance for compression |
+| 1 | `pages-time-out-on-a-starved-replica`, with the added premise above |
+
+Two rows that stay were narrowed, and have lost their marked tests: a publisher inside a storm, and a padded `close_notify`.
+
+Eight rows went from other sections. Four were fixed, each with a test: the two of lost events, catching up on full hosts, and a narrowed list's wrong error. A feed's reader went on a measurement. **Three were moved to the limits, and not fixed:** waits after read errors, a large region with few lanes, and a token's topics over several processes.
