@@ -163,7 +163,7 @@ Yes, and in more cases than [its entry](bugs/unheard-home-is-not-fenced.md) gave
 | `ReplacedHomeTest`'s `assertFencedForGood`; `RecoveryTest`, with 80 events | Stricter, and as strict |
 | Mutants of the fence, stripes, admission and settings that name other tests | As strict: the rules broken are the same, and the former tests stay. But `HiccupTest` no longer makes a queue stand. And in the former test of settings, the other regions never hear the restored log, which **nobody has explained** |
 
-## A fourth reading, from 8405e460 to 5123713f
+## A fourth reading, from 8405e460 to a4f286e0
 
 A fourth model, which wrote none of them, read the changes to tests, judges, models and mutants. It also read the known issues, the promises, the API's page and the libraries' pages, but not the other guides. It built and ran nothing.
 
@@ -190,12 +190,13 @@ A fourth model, which wrote none of them, read the changes to tests, judges, mod
 | `DatagramSocket` | As strict, but for the machines that share an id. It now forgets the largest size at a restart |
 | `FaintEvidenceTest`, `PublishTest`, the outage in `connection.test.ts`, `scripts/check-release`, CI's 2,000 seeds | As strict |
 | `seals.test.ts`, `Judge`, `CountersTest` | Stricter. `CountersJudge` is off in random worlds, where it fails 2 of 90 |
+| The fence's mutants that follow renamed code | As strict |
 | The admission models, `ProposalQueueLimitTest`, and the mutants of deleted code | Planned. The models' loads and limits are the same |
 | `LatePortTest`, `Onlooker`, `ClientTimersTest`, `FirstBytesTest`, `PastCapacityTest` | Planned. The model clients wait and dial as the real ones now do |
 | Pings with `next_bytes` and no large frame; quicker redials | Within the contract. The waits are still random |
 | The shorter pages of the API and the libraries | Details went, but no promise was seen to go |
 
-No way was seen for the changes to the fence, the relay, publishing, delivery or the port to lose, repeat or skip an event. The three new fields, in stored outcomes, credentials and heartbeats, each end a message or a list's item, where 0.7.0 skips them. No new test was seen to depend on the scheduler.
+No way was seen for the changes to the fence, the relay, publishing, delivery or the port to lose, repeat or skip an event. But seed 1717 of `faults` then still broke "a committed entry is never replaced" in a home that was replaced twice, and this reading did not trace that. The three new fields, in stored outcomes, credentials and heartbeats, each end a message or a list's item, where 0.7.0 skips them. No new test was seen to depend on the scheduler.
 
 ### The known issues
 
