@@ -97,3 +97,4 @@ It was not traced. The suspects are a new door's large window, and the leader's 
 - With fsyncs of 1.2 s, the 11 remaining 503s of `slow-syncs-get-503` all come 20 to 26 s after a death, while lanes are still electing.
 - `large-array-in-a-large-region` passed in three worlds of four. It stays marked.
 - The 429s when an MTU falls came after 3 s, so they are missed deadlines on a path that carried nothing.
+- On five regions, [five of Lisbon's forty doors refused 410,000 publishes in a burst](reading-the-second-five-region-run.md), and the rest none. The suspect is an overloaded door's small floor. `ModelHome` does not show it: with 40 doors and slow followers it refuses only what its batches cannot hold, since its clients pick a door at random and not from a pool. Giving overloaded doors the calm floor failed `StabilityTest` (a median of 1,479 ms just past the capacity), so it was not kept.
