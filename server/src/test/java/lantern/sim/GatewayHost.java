@@ -1,6 +1,8 @@
 package lantern.sim;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
@@ -67,10 +69,12 @@ public final class GatewayHost extends Host {
     private final Topology topology;
     private final Upstream upstream;
     private final Topics topics;
+    private final Set<Region> everListed = new HashSet<>();
 
     Run(GatewayHost host) {
       super(host);
       topology = host.file().copy();
+      topology.follow(() -> everListed.addAll(topology.regions()));
       upstream =
           Upstream.ofGateway(upstreamParts(topology), host.region, () -> Census.NONE, nowNanos());
       topics = new ServedTopics(this::nowNanos, upstream);
@@ -104,6 +108,11 @@ public final class GatewayHost extends Host {
     @Override
     public boolean keeps(Region home) {
       return topology.residency().allows(host.region, home);
+    }
+
+    @Override
+    boolean mayBeAskedFor(Region home) {
+      return everListed.contains(home) && keeps(home);
     }
 
     @Override

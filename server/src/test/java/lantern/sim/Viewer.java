@@ -163,7 +163,7 @@ public final class Viewer implements Outlet {
 
   private void subscribe(Session on, Topic topic) {
     if (!on.equals(session)) return;
-    if (!process.keeps(topic.home()) || (topic.isPart() && !process.hasFeeds())) {
+    if (!process.mayBeAskedFor(topic.home()) || (topic.isPart() && !process.hasFeeds())) {
       world.time.after(RETRY_NANOS, () -> subscribe(on, topic));
       return;
     }
