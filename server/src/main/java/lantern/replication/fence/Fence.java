@@ -112,7 +112,8 @@ public final class Fence implements Endpoint {
 
   /**
    * Takes what an earlier process kept. Call it before the first turn. A copied folder may be from
-   * a drill in which a home was replaced, so the only end that it recalls is its own.
+   * a drill in which a home was replaced, so the only end that it recalls is its own. One that
+   * began empty stays suspect until its region forms, but has learnt every end here.
    *
    * @param isCopy the folder was opened empty, copied or marked
    */
@@ -120,6 +121,7 @@ public final class Fence implements Endpoint {
     own = logs.own(nowNanos);
     kept = stored;
     memory = own.isSuspect() ? stored.tellingOnlyOf(own.tenure().id()) : stored;
+    if (!isCopy && own.tenure().id() == 0) memory = memory.replacing(stored.replaced(), 0);
     if (isCopy) memory = memory.with(new Footing(stored.footing().asideTenure(), true));
     judgeOwn(nowNanos);
   }

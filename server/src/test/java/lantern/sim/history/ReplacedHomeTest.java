@@ -821,6 +821,65 @@ class ReplacedHomeTest {
   }
 
   @Test
+  void norDoesOneWhoseOwnRegionNeverFormedInIt() {
+    create(3, 3);
+    var machine = far.getFirst();
+    var ended = machine.snapshot().fence().found().stream().filter(it -> it.home().equals(home));
+    var drilled = new FenceMemory(ended.toList(), List.of(), List.of(), List.of(), Footing.FIRM);
+    assertEquals(1, drilled.replaced().size());
+    var mend = world.isolate(List.of(machine));
+    machine.wipe().start();
+    world.runFor(ofSeconds(1));
+    var folder = machine.kill().snapshot();
+    mend.run();
+
+    machine.restore(new Machine.Snapshot(folder.files(), folder.births(), 0, drilled)).start();
+
+    world.runFor(PROMISED);
+    old.forEach(it -> assertFalse(isFenced(it)));
+  }
+
+  /** That region has lost its own disks too, and stays suspect until it is ordered to form. */
+  @Test
+  void aRegionThatHasYetToFormRemembersThroughARestart() {
+    create(3, 3);
+    world.judge.excuseLoss(far.getFirst().region);
+    world.orders.areWaived = false;
+    far.forEach(it -> it.wipe().start());
+
+    assertTheyRememberThroughARestart(far);
+  }
+
+  /** Its recovery waits for the third replica. */
+  @Test
+  @KnownBug("restored-region-forgets-a-fence")
+  void soDoesARestoredOneThatHasYetToRecover() {
+    create(3, 3);
+    world.judge.excuseLoss(far.getFirst().region);
+    far.forEach(it -> it.restore(it.kill().snapshot()));
+    var running = far.subList(0, 2);
+    running.forEach(Machine::start);
+
+    assertTheyRememberThroughARestart(running);
+  }
+
+  private void assertTheyRememberThroughARestart(List<Machine> witnesses) {
+    world.runFor(PROMISED);
+    long tenure = old.getFirst().process.replica.fence().shownTenure();
+    old.forEach(Machine::kill);
+    var fresh = new Replacement(world, home, true).carryOut().fresh;
+    world.runFor(PROMISED);
+    witnesses.forEach(it -> assertTrue(it.process.replica.fence().isReplaced(tenure)));
+    fresh.forEach(Machine::cutPower);
+
+    witnesses.forEach(Machine::kill);
+    witnesses.forEach(Machine::start);
+    old.forEach(Machine::start);
+
+    assertFencedForGood(old);
+  }
+
+  @Test
   void aHomeThatFormsWithNoOrderFencesNobody() {
     create(3, 1);
     world.judge.excuseLoss(home);
