@@ -34,3 +34,7 @@ Run the test many times on three cores, beside a busy loop for each. To widen ra
 ## A gateway that never connects
 
 One was seen on starved cores, with a region of one replica, and has not been reproduced. By reading, `Failover` hangs up a new link that has brought no status within 1.5 s, and dials again. A gateway whose every handshake takes longer would never have a source. The link in use is allowed 5 s, and a first link could be too.
+
+## A spike that was no longer one
+
+`slow-disks.test.ts` required a 429 in the first two seconds of its spike. Once doors heard their leaders' queues, the home stored nearly all of the 45 MB a second that a busy machine could offer: 0 to 20 of 200 requests were refused, and two runs in four had none. The spike now grows, by bursts, until one is refused. Six runs passed, and one of them needed the bursts.

@@ -39,12 +39,14 @@ test('a home with slow disks stores its usual load again after a spike', async (
   const data = 'x'.repeat(50_000);
   const replies: Promise<number>[] = [];
   let storedInARow = 0;
+  let refusals = 0;
   async function publish(events: number) {
     const topic = `lisbon/acme/${replies.length % 200}`;
     const body = JSON.stringify(Array.from({ length: events }, () => ({ topic, data })));
     const reply = await fetch(url, { method: 'POST', body });
     await reply.arrayBuffer();
     storedInARow = reply.ok ? storedInARow + 1 : 0;
+    if (reply.status === 429) refusals++;
     return reply.status;
   }
   /** Sends at most `count` requests, without waiting for their replies. */
@@ -60,9 +62,16 @@ test('a home with slow disks stores its usual load again after a spike', async (
   await offer(3000, 10, 1, isWell);
   assert.ok(isWell(), 'the home stores the usual load');
 
-  const calmRequests = replies.length;
-  await offer(300, 10, 16);
-  assert.ok((await Promise.all(replies.slice(calmRequests, -100))).includes(429));
+  // The home may store all that a busy machine can offer at this pace. So the spike grows until
+  // some of it is refused, and then goes on for a second.
+  refusals = 0;
+  await offer(200, 10, 16);
+  for (let atOnce = 32; refusals === 0 && atOnce <= 512; atOnce *= 2) {
+    for (let i = 0; i < atOnce; i++) replies.push(publish(16));
+    await offer(100, 10, 16, () => refusals > 0);
+  }
+  assert.ok(refusals > 0, 'the spike is more than the home takes');
+  await offer(100, 10, 16);
   storedInARow = 0;
 
   await offer(2000, 10, 1, isWell);
