@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.StringTokenizer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import lantern.edge.delivery.SentTraffic;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class HostTraffic implements Supplier<SentTraffic> {
 
   private final Path folder;
   private @Nullable Totals last;
+  private volatile BooleanSupplier peersLoseToo = () -> false;
 
   /** Offered to the devices and not yet sent, as far as a queue can explain that. */
   private long queuedBytes;
@@ -51,6 +53,14 @@ final class HostTraffic implements Supplier<SentTraffic> {
 
   static HostTraffic ofThisHost() {
     return new HostTraffic(Path.of("/proc/self/net"));
+  }
+
+  /**
+   * What TCP sends again counts as lost only while this holds. Otherwise viewers on bad links of
+   * their own would have everyone held back.
+   */
+  void countResendsWhile(BooleanSupplier peersLoseToo) {
+    this.peersLoseToo = peersLoseToo;
   }
 
   @Override
@@ -81,7 +91,8 @@ final class HostTraffic implements Supplier<SentTraffic> {
     long refusedBytes = Math.max(0, untakenBytes - QUEUE_BYTES);
     long refused = packets * refusedBytes / Math.max(1, left.bytes + refusedBytes);
     long resent = Math.max(0, now.resentSegments - before.resentSegments);
-    return new SentTraffic(left.bytes, packets, refused + resent);
+    boolean areTheHosts = resent > 0 && peersLoseToo.getAsBoolean();
+    return new SentTraffic(left.bytes, packets, refused + (areTheHosts ? resent : 0));
   }
 
   /** Null on a system that does not tell. */

@@ -37,14 +37,17 @@ final class Channels {
   final RecentRefusals<NetworkReport.Stranger> strangers =
       new RecentRefusals<>(NetworkReport.Stranger::advice);
   final Releases releases = new Releases();
+  final NearLosses nearLosses = new NearLosses();
   volatile TenureCheck tenures = TenureCheck.NONE;
   private final Topology topology;
+  private final ReplicaId self;
   private final List<Connection> unflushed = new ArrayList<>();
   private long complainAtNanos = System.nanoTime();
   private volatile OptionalLong inForce = OptionalLong.empty();
   private volatile BiConsumer<ReplicaId, OptionalLong> greetings = (_, _) -> {};
 
-  Channels(Optional<PeerTls> tls, String cluster, Topology topology) {
+  Channels(Optional<PeerTls> tls, String cluster, Topology topology, ReplicaId self) {
+    this.self = self;
     this.topology = topology;
     this.cluster = cluster;
     this.tls = tls;
@@ -114,6 +117,7 @@ final class Channels {
   void attach(Channel channel, Connection connection, Consumer<ByteBuffer> frames) {
     Sockets.tune(channel);
     connection.attach(channel);
+    if (isNear(connection.peer())) nearLosses.watch(channel);
     channel
         .pipeline()
         .addFirst(
@@ -131,6 +135,11 @@ final class Channels {
             frame -> {
               if (!connection.isClosed()) frames.accept(frame);
             });
+  }
+
+  /** A gateway is in no config file, and has links only to its own region. */
+  private boolean isNear(ReplicaId peer) {
+    return !topology.has(self) || (topology.has(peer) && topology.neighbours(self).contains(peer));
   }
 
   Receiver receiver(Channel channel, Consumer<ByteBuffer> firstFrame) {

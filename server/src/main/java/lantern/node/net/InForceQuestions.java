@@ -63,7 +63,7 @@ public final class InForceQuestions {
     var thread = Thread.ofPlatform().name("questions").daemon().factory();
     loop = new MultiThreadIoEventLoopGroup(1, thread, Sockets.ioHandler()).next();
     topology = file.topology();
-    channels = new Channels(tls, file.cluster(), topology);
+    channels = new Channels(tls, file.cluster(), topology, self);
     addresses = new Addresses(List.of(), dns, book, System::nanoTime);
     dialler = new Dialler(loop, addresses, self, channels);
   }

@@ -61,7 +61,7 @@ public final class PeerNetwork implements Network {
     this.inbox = inbox;
     this.topology = config.topology();
     this.book = book;
-    this.channels = new Channels(tls, config.cluster(), topology);
+    this.channels = new Channels(tls, config.cluster(), topology, self);
     this.addresses =
         new Addresses(config.replicas(), InetAddress::getByName, book, System::nanoTime);
     this.dialler = new Dialler(loop, addresses, self, channels);
@@ -140,6 +140,11 @@ public final class PeerNetwork implements Network {
     channels.flush();
     datagrams.flush();
     channels.flush();
+  }
+
+  /** See {@link NearLosses}. */
+  public boolean losesPacketsNearby() {
+    return channels.nearLosses.hasAnyLately();
   }
 
   /** Safe on any thread. */

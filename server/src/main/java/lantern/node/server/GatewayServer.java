@@ -105,6 +105,7 @@ public final class GatewayServer implements LiveConfig.Subject {
                 live::isBarredByFile),
             HeapPlan.ofThisGateway());
     port.dismissAllWhile(upstream::isFenced);
+    port.blameTheHostWhile(links.network::losesPacketsNearby);
     admin =
         new GatewayAdmin(
             new GatewayAdmin.Parts(

@@ -21,6 +21,7 @@ class HostTrafficTest {
   private long refused;
   private long resent;
   private long needless;
+  private boolean peersLoseToo = true;
 
   @Test
   void aBondAndAProxyOnTheHostAreNotCountedAgain() throws IOException {
@@ -31,6 +32,16 @@ class HostTrafficTest {
     needless += 10;
     write(true);
     assertEquals(new SentTraffic(1_000_000, 1000, 50), traffic.get());
+  }
+
+  @Test
+  void lossesThatNoPeerSharesAreTheViewersOwn() throws IOException {
+    var traffic = started();
+    peersLoseToo = false;
+    left += 1000;
+    resent += 600;
+    write(false);
+    assertEquals(new SentTraffic(1_000_000, 1000, 0), traffic.get());
   }
 
   @Test
@@ -72,7 +83,9 @@ class HostTrafficTest {
 
   private HostTraffic started() throws IOException {
     write(false);
-    return new HostTraffic(folder);
+    var traffic = new HostTraffic(folder);
+    traffic.countResendsWhile(() -> peersLoseToo);
+    return traffic;
   }
 
   private void write(boolean hasBond) throws IOException {
