@@ -68,6 +68,14 @@ A wrong limit would delay every viewer, so four rules guard against one. `FullNe
 3. A first limit rises by 15% every 200 ms.
 4. A host whose traffic is nearly all loopback is never limited.
 
+## Viewers' own bad links
+
+Those rules were not enough. A tester put 100 of a lone replica's 120 viewers behind a link of 4 Mbit/s, or one that lost 15%. The other 20 fell 46 to 68 s behind in 80 s, where 0.7.0 kept them within 121 ms. Holding back did stop the losses, so the limit took them for the host's.
+
+Resends now count only while a link to the process's own region has had one too. In the same two scenes with three replicas, one run each on a saturated machine, the 20 were at worst 2.2 and 0.5 s late. The limit still began twice in each, presumably since stalled peers resend needlessly. The hot topic then failed no publish of 536, with no election and a p99 of 207 ms. The large event under CUBIC took 19 s, and nobody reconnected.
+
+The price: replicas that share one host talk over loopback, so their links say nothing. The figures for the shipped proxies above are from before this change, and should no longer be expected of that rig.
+
 ## What it does not cover
 
 - A full link beyond a proxy on another host, or in another network namespace. Peers are safe then, unless they share that link, but a crowd may reconnect.
