@@ -34,7 +34,30 @@ A browser that is granted the extension deflates every request that it sends. So
 | Offer deflate | 1.23, 1.29, 1.34 | 3.9, 5.1, 4.6 |
 | Do not | 1.29, 1.34 | 4.7, 4.0 |
 
-Those runs differ by more than the 3% that was allowed, so they show only that nothing large was added. The load generator called four of the five spoiled by its own delays, and a third control ran out of time. A profile of one more run is sharper. Inflating, deflating and reading offers were 6 of 3,877 samples when calm, or **0.15%**, and 50 of 4,210 in the storms, or **1.2%**. That replica was also the home, so the shares are somewhat higher on one that only serves viewers. `bench/viewers/steady` was not run.
+Those runs differ by more than the 3% that was allowed, so they show only that nothing large was added. The load generator called four of the five spoiled by its own delays, and a third control ran out of time. A profile of one more run is sharper. Inflating, deflating and reading offers were 6 of 3,877 samples when calm, or **0.15%**, and 50 of 4,210 in the storms, or **1.2%**. That replica was also the home, so the shares are somewhat higher on one that only serves viewers.
+
+### Beside the build before
+
+The control is dce4476c. The other build is 249d6f5b, which adds compression and feeds to it, with their five later commits picked on top. No feed was on, and both ran under the later generator, on a quiet machine of 32 cores. The goal was 3%.
+
+First `bench/viewers/steady`, in turns, with two storms of half the viewers added at its end. Other tenants spoiled the control's first run.
+
+| | Before | With feeds and compression |
+|---|---|---|
+| A replica's cores when calm | 1.156, 0.966, 0.983 | 1.038, 1.003, 0.992 |
+| The same, in the two storms | 1.86, 1.57, 1.65 | 1.85, 1.84, 1.78 |
+| 99.9% are back, s | 6.1, 4.2, 4.5 | 5.7, 5.3, 5.5 |
+
+Then five storms of `first-storm.yaml`, with three replicas side by side, which changed cores in each round. A cell has each round's mean. The generator called six of the nine runs spoiled in some phase.
+
+| | Before | After, with no offer of deflate | After, with the offer |
+|---|---|---|---|
+| Cores | 1.59, 1.34, 1.26 | 1.58, 1.38, 1.26 | 1.59, 1.45, 1.32 |
+| 99.9% are back, s | 3.57, 2.79, 2.43 | 3.44, 2.86, 2.53 | 3.56, 3.06, 2.71 |
+
+**A calm replica meets the goal, at 2%. A storm of browsers misses it.** With no offer, the medians of the rounds' ratios are 0% in cores and 3% in time. With it they are 4% and 10%, and in the first table 12% and 22%. So deflate costs that, and feeds do not.
+
+One profile gave inflating and the offer's answer about 2.4% of the port's work, TLS included. We did not find the rest. Some may be the generator's, which must deflate each request. A browser that is granted the extension compresses every request, so the lever that is left is to send fewer, as one `subscribe` for all of a page's topics would.
 
 ## The threshold, and the allowance
 

@@ -106,6 +106,22 @@ The peers' half ran on a quiet machine of 32 cores, four comparisons at a time, 
 
 So the goals ask for about 87,000 on `wide`, 120,000 to 160,000 on `mixed` and 330,000 on `hot`. The turns above are no ramp, and ran at another time. With the shipped linger and no bursts, their p99 was under 100 ms in 10 of 24 on `mixed`, in 9 of 12 on `hot` at 160,000 or 800,000, and in 1 of 12 on `wide`. With bursts, short slices and a linger of 35 ms, `wide` passed 5 of 12.
 
+### A whole comparison
+
+`bench/peers/compare mixed wide` ran three times at 5123713f, on a quiet AMD EPYC machine of 32 cores, with NATS 2.9.10. The three servers ran at the same time, on two cores each, and changed cores in each round. Each had 10,000 viewers with no TLS. Only Lantern writes to disk. `hot` and `resume` were not run.
+
+| | Lantern | NATS | Nchan |
+|---|---|---|---|
+| `mixed`: thousands of deliveries a second at a p99 under 100 ms | 205, 163, 163 | 95, 114, 59 | 47, 58, 59, with gaps |
+| `wide`: the same | 83, 119, 98 | 82, 83, 84 | 48, 48, 40 |
+| `mixed`: µs a delivery, at 20,000 a second | 37, 32, 35 | 38, 37, 35 | 45, 46, 42 |
+| `wide`: the same | 37, 38, 38 | 42, 44, 44 | 57, 61, 62 |
+| `mixed`: p99 at that rate, ms | 23, 24, 24 | 30, 72, 26 | 28, 33, 38 |
+| `wide`: the same | 11, 12, 12 | 22, 5, 27 | 1, 2, 1 |
+| KiB for an idle viewer, over both | 5.6 to 7.8 | 25 to 28 | 11 to 13 |
+
+By medians, Lantern has 1.7 times NATS's ceiling on `mixed` and 1.2 times on `wide`, where the goals are 2 and 1.5. The ramp's steps are 20% apart. The generator called five of Nchan's six warm-ups spoiled.
+
 ## Readiness checks
 
 Each check woke the JDK's dispatcher twice, a virtual thread twice, and the core thread for a whole report. Three idle replicas took 44 checks a second, side by side.
