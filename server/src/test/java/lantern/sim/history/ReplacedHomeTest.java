@@ -310,7 +310,7 @@ class ReplacedHomeTest {
 
     old.forEach(Machine::start);
 
-    assertFencedInTime(old);
+    assertFencedForGood(old);
   }
 
   @Test
