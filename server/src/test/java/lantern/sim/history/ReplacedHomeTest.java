@@ -951,6 +951,11 @@ class ReplacedHomeTest {
     assertNotEquals(kept.epoch(), restored.epoch());
     assertEquals(kept.seq() + 1, restored.seq());
     world.runFor(PROMISED).settle();
+    for (var machine : fresh) {
+      var fence = machine.process.replica.fence();
+      long tenure = fence.shownTenure();
+      assertTrue(tenure != 0 && !fence.isReplaced(tenure), machine + " has no tenure of its own");
+    }
     old.forEach(Machine::start);
     assertUndisturbedFor(PROMISED);
     assertFencedInTime(old);
