@@ -214,3 +214,5 @@ Two rows that stay were narrowed, and have lost their marked tests: a publisher 
 Eight rows went from other sections. Four were fixed, each with a test: the two of lost events, catching up on full hosts, and a narrowed list's wrong error. A feed's reader went on a measurement. **Three were moved to the limits, and not fixed:** waits after read errors, a large region with few lanes, and a token's topics over several processes.
 
 `slow-disks.test.ts` wanted a 429 within the first 2 s of its spike, which a busy machine could no longer cause. The spike now grows until one comes. A second reader found the recovery, which is what it tests, held to the same bar. It no longer bounds how much is let in before the first refusal. `HostTrafficTest`'s old cases now say that peers lose packets too; that had no second reader.
+
+`Nemesis.emptyRefusedBackups` empties a new machine that rightly refuses an old one's damaged backup, once the faults have ended. `files` seed 45 needed it. A second reader found that it does what the refusal tells an operator to do, and changes no judge.
