@@ -76,6 +76,10 @@ Resends now count only while a link to the process's own region has had one too.
 
 The price: replicas that share one host talk over loopback, so their links say nothing. The figures for the shipped proxies above are from before this change, and should no longer be expected of that rig.
 
+## Copies that shrink
+
+The same tester sent 200 viewers ten events of 100 KB a second, with deflate and no fault. They fell 7.5 to 18 s behind, and under 0.6 s without deflate. The window took each copy at its full size, and gave back only the bytes that left the host. A copy that is deflated, or a delta, now returns the difference at once. The same scene's worst delay was then 95 ms, in one run.
+
 ## What it does not cover
 
 - A full link beyond a proxy on another host, or in another network namespace. Peers are safe then, unless they share that link, but a crowd may reconnect.

@@ -116,6 +116,11 @@ public final class Delivery {
     pacer = new Pacer(uplink, nowNanos);
   }
 
+  /** An outlet calls it as it sends an event or a value deflated, or as a delta. */
+  public void noteShrunk(int bytes) {
+    pacer.noteShrunk(bytes);
+  }
+
   public Session open(Outlet outlet, long nowNanos) {
     var round = Collections.min(rounds, Comparator.comparingInt(Bag::size));
     var session = new Session(this, round, outlet, nowNanos);

@@ -35,6 +35,9 @@ final class Pacer {
   /** Copies that have their room in the window, and wait for the limit. */
   private int begun;
 
+  /** What the copy that was last allowed has of the window. */
+  private int windowBytes;
+
   private long nextGrantNanos;
   private long toldBytes;
   private boolean hasHeldBack;
@@ -47,6 +50,7 @@ final class Pacer {
 
   /** Whether the event may be sent now. If not, the subscription is retried in its turn. */
   boolean tryStart(Subscription subscription, int eventBytes, long nowNanos) {
+    windowBytes = 0;
     int granted = subscription.grantedBytes;
     if (granted == 0 && eventBytes < LARGE_BYTES && !uplink.isLimited()) return true;
     if (granted == WAITING) return false;
@@ -55,6 +59,7 @@ final class Pacer {
       int left = granted - costOf(eventBytes);
       subscription.grantedBytes = eventBytes < LARGE_BYTES ? Math.max(0, left) : 0;
       if (left < 0) charge(-left, nowNanos);
+      if (needsWindow) windowBytes = eventBytes;
       return true;
     }
     giveBackGrant(subscription, nowNanos);
@@ -64,7 +69,14 @@ final class Pacer {
       return enqueue(forWindow, waiter);
     if (mustWait) return enqueue(forLimit, waiter);
     charge(costOf(eventBytes), nowNanos);
+    if (needsWindow) windowBytes = eventBytes;
     return true;
+  }
+
+  /** The copy that was last allowed has only so many bytes on the wire. The rest never leave. */
+  void noteShrunk(int bytes) {
+    if (windowBytes > bytes) uplink.cancel(windowBytes - bytes);
+    windowBytes = 0;
   }
 
   boolean holdsBack(Subscription subscription) {

@@ -214,6 +214,8 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     announceIfLarge(json);
     byte[] deflated =
         takesDeflate ? shard.compressor.endOfFrame(json.data(), projectOf(frame)) : null;
+    if (deflated != null) shard.delivery.noteShrunk(deflated.length);
+    else if (frame instanceof Frame.Delta) shard.delivery.noteShrunk(json.data().length);
     if (deflated == null) put(json);
     else putDeflated(json, deflated);
   }

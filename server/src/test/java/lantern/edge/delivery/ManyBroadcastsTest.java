@@ -31,4 +31,19 @@ class ManyBroadcastsTest {
             .count();
     assertTrue(copies > 0 && copies * BYTES <= Uplink.HARMLESS_BYTES, copies + " copies began");
   }
+
+  @Test
+  void aDeflatedCopyTakesOnlyItsSizeOnTheWire() {
+    var topic = Scene.topic("big/0");
+    var crowd = IntStream.range(0, 1000).mapToObj(_ -> scene.following(topic)).toList();
+    for (var reader : crowd) {
+      reader.stallsOnEvents = true;
+      reader.deflatesToAHundredth = true;
+    }
+
+    scene.topics.publish(topic, new byte[BYTES]);
+    scene.settle();
+
+    assertTrue(crowd.stream().allMatch(it -> it.sentBytes == BYTES / 100));
+  }
 }

@@ -143,6 +143,7 @@ final class Scene {
     int writes;
     boolean isLosingPackets;
     boolean stallsOnEvents;
+    boolean deflatesToAHundredth;
     boolean stallsOnValues;
     private long unreadBytes;
     private int unflushed;
@@ -184,6 +185,10 @@ final class Scene {
       stalled |= stallsOnEvents && frame instanceof Frame.Published;
       stalled |= stallsOnValues && frame instanceof Frame.Value;
       int bytes = frame instanceof Frame.Published event ? event.data().length : 0;
+      if (deflatesToAHundredth && bytes > 0) {
+        bytes /= 100;
+        delivery.noteShrunk(bytes);
+      }
       sentBytes += bytes;
       if (stalled) unreadBytes += bytes;
       else takenBytes += bytes;
