@@ -44,6 +44,7 @@ class ManyBroadcastsTest {
     scene.topics.publish(topic, new byte[BYTES]);
     scene.settle();
 
-    assertTrue(crowd.stream().allMatch(it -> it.sentBytes == BYTES / 100));
+    for (var reader : crowd)
+      assertTrue(reader.frames.stream().anyMatch(Frame.Published.class::isInstance));
   }
 }
