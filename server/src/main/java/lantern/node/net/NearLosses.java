@@ -7,6 +7,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Whether the links to this process's own region lose packets. They share nothing with viewers but
@@ -16,22 +17,21 @@ final class NearLosses {
   /** These links carry few packets, so light losses reach them only now and then. */
   private static final long LATELY_NANOS = SECONDS.toNanos(2);
 
-  private final Map<EpollSocketChannel, Long> resent = new ConcurrentHashMap<>();
+  private final Map<EpollSocketChannel, AtomicLong> resent = new ConcurrentHashMap<>();
   private long lostAtNanos = System.nanoTime() - LATELY_NANOS;
 
   void watch(Channel channel) {
     if (!(channel instanceof EpollSocketChannel socket)) return;
-    resent.put(socket, 0L);
+    resent.put(socket, new AtomicLong());
     socket.closeFuture().addListener(_ -> resent.remove(socket));
   }
 
   synchronized boolean hasAnyLately() {
     long nowNanos = System.nanoTime();
-    for (var socket : resent.keySet()) {
+    for (var link : resent.entrySet()) {
       try {
-        long count = socket.tcpInfo().totalRetrans();
-        if (resent.replace(socket, count) instanceof Long before && count > before)
-          lostAtNanos = nowNanos;
+        long count = link.getKey().tcpInfo().totalRetrans();
+        if (count > link.getValue().getAndSet(count)) lostAtNanos = nowNanos;
       } catch (ChannelException _) {
         // Its own thread has just closed it.
       }
