@@ -393,8 +393,12 @@ public final class Puller {
     if (isReplaced) {
       detach(nowNanos);
       reassembly.clear();
+    } else if (state instanceof Snapshotting) {
+      unsubscribe(source, nowNanos); // A former parent, which was on its way to its fence.
+      return;
     } else {
-      unsubscribe(nowNanos);
+      for (var it : sources.all()) if (!isFinishing(it)) unsubscribe(it, nowNanos);
+      state = new Unattached();
     }
     if (!mayPull || (!isReplaced && localLane.mark().equals(contradicted))) return;
     state =
@@ -403,13 +407,15 @@ public final class Puller {
                 context, source, localLane, reassembly.admissions(), failedSnapshots, nowNanos));
   }
 
-  private void unsubscribe(long nowNanos) {
-    for (var source : sources.all()) {
-      if (source.subscription() == null) continue;
-      source.unsubscribe(reassembly);
-      report(source, nowNanos);
-    }
-    state = new Unattached();
+  /** A former parent must go on to its fence, or its last bytes would be asked for twice. */
+  private boolean isFinishing(RemoteSource source) {
+    return !source.equals(presentParent()) && isAcceptedBy(source);
+  }
+
+  private void unsubscribe(RemoteSource source, long nowNanos) {
+    if (source.subscription() == null) return;
+    source.unsubscribe(reassembly);
+    report(source, nowNanos);
   }
 
   private void order(RemoteSource source, ParentSubscription subscription, long nowNanos) {
