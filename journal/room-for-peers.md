@@ -78,7 +78,7 @@ The price: replicas that share one host talk over loopback, so their links say n
 
 ## Copies that shrink
 
-The same tester sent 200 viewers ten events of 100 KB a second, with deflate and no fault. They fell 7.5 to 18 s behind, and under 0.6 s without deflate. The window took each copy at its full size, and gave back only the bytes that left the host. A copy that is deflated, or a delta, now returns the difference at once. The same scene's worst delay was then 95 ms, in one run.
+The same tester sent 200 viewers ten events of 100 KB a second, with deflate and no fault. They fell 7.5 to 18 s behind, and under 0.6 s without deflate. The window took each copy at its full size, and gave back only the bytes that left the host. A copy that is deflated, or a delta, now returns the difference at once. The same scene's worst delay was then 95 ms, in one run. The tester was a model, and [its scripts](room-for-peers-trials.patch) are `office.mjs` and `large.mjs`.
 
 ## What it does not cover
 

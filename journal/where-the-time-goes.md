@@ -15,7 +15,7 @@
 
 ## Five regions of 40
 
-**This is the full size:** 200 replicas, 2 million viewers and 150,000 events a second, on 350 hosts of four cores. c3354949 played `five-regions.yaml` once. It checked 756 million deliveries with no violation, and the generator spoiled no phase. [The manual](../docs/performance.md#five-regions-of-40) has the method.
+**This is the full size:** 200 replicas, 2 million viewers and 150,000 events a second, on 350 hosts of four cores. c3354949 played `five-regions.yaml` once. It checked 756 million deliveries with no violation, and the generator spoiled no phase. [The manual](../docs/performance.md#five-regions-of-40) has the method, and [the report](five-regions-c3354949.txt) has each second.
 
 It took 279 core-hours, of which 122 went on starting the hosts. A control would have cost 150 more, and left too little for a run of the final design. So there is none, and nothing here says whether 0.7.0 would have done better.
 
