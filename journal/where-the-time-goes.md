@@ -12,6 +12,7 @@
 4. Is a full host slow to commit because the kernel gives the core thread no more than it gives a shard or the compiler? On forty real hosts every busy thread got about a quarter of a core. One machine has no tunnel, and no room for a large region on two cores each. A region of 24 is the smallest whose replicas do the work of forty's.
 
    **In part.** [The trials](a-slower-beat-on-a-full-host.md) took 123 core-hours, on two sets of hosts. The second also showed what the changes to storms, healing and refusals do where packets are dear.
+5. Do the mended doors still refuse a burst or a cold start, and would four or two lanes, or no slower tempo, make a large home quicker? The model of the doors missed the fault once, and one machine has no forty doors with dear packets. One region of 40 plays `surge.yaml` with each, beside ba699b99.
 
 ## Five regions of 40
 
