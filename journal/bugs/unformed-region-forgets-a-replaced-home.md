@@ -12,6 +12,6 @@
 
 **A seed that this redrew.** In seed 45 of `files`, a new machine was then restored from an old one's backup whose identity files were damaged, and rightly refused it. The harness emptied such a folder only if the damage had been done on that same machine. It now does so for an inherited backup too, once the faults have ended.
 
-**Left.** A restored folder forgets in the same way until its home recovers (`restored-region-forgets-a-fence`). It cannot be told from a drill's folder that went back by blocks, unless the file records that it was written since the folder became suspect. If every disk that knew is lost, nothing can fence the old machines, as [the guide](../../docs/guides/lost-home.md#what-is-not-promised) says.
+**Left.** A restored folder forgot in the same way until its home recovered. [One rule](restored-region-forgets-a-fence.md) now covers both. If every disk that knew is lost, nothing can fence the old machines, as [the guide](../../docs/guides/lost-home.md#what-is-not-promised) says.
 
 **Tests.** `ReplacedHomeTest.aRegionThatHasYetToFormRemembersThroughARestart` and `norDoesOneWhoseOwnRegionNeverFormedInIt`, each with a mutant.

@@ -112,17 +112,18 @@ public final class Fence implements Endpoint {
 
   /**
    * Takes what an earlier process kept. Call it before the first turn. A copied folder may be from
-   * a drill in which a home was replaced, so the only end that it recalls is its own. One that
-   * began empty stays suspect until its region forms, but has learnt every end here.
+   * a drill in which a home was replaced, so the only end that it recalls is its own. A folder
+   * stays suspect until its home forms or recovers, but it forgets only once: whatever it has
+   * written since, it has learnt in this cluster.
    *
    * @param isCopy the folder was opened empty, copied or marked
    */
   public void recall(FenceMemory stored, boolean isCopy, long nowNanos) {
     own = logs.own(nowNanos);
     kept = stored;
-    memory = own.isSuspect() ? stored.tellingOnlyOf(own.tenure().id()) : stored;
-    if (!isCopy && own.tenure().id() == 0) memory = memory.replacing(stored.replaced(), 0);
-    if (isCopy) memory = memory.with(new Footing(stored.footing().asideTenure(), true));
+    boolean isNewlySuspect = isCopy || (own.isSuspect() && !stored.footing().isSuspect());
+    memory = isNewlySuspect ? stored.tellingOnlyOf(own.tenure().id()) : stored;
+    if (isCopy) memory = memory.with(stored.footing().withCopy(true));
     judgeOwn(nowNanos);
   }
 
@@ -444,12 +445,13 @@ public final class Fence implements Endpoint {
         || memory.isHeir(tenure)
         || abroad.stream().anyMatch(call -> call.dialled == null)) {
       listedUntilTick = ticks + SILENT_TICKS;
-      memory = memory.with(new Footing(0, memory.footing().isCopy() && !(isTaken && own.works())));
+      boolean isCopy = memory.footing().isCopy() && !(isTaken && own.works());
+      memory = memory.with(memory.footing().withAside(0).withCopy(isCopy));
     } else if (heard.stream().noneMatch(this::namesASuccessor)) {
       // A region that names one also dials this replica back, and may find it listed after all.
       listedUntilTick = Math.max(listedUntilTick, ticks + PATIENCE_TICKS);
     } else if (ticks >= listedUntilTick) {
-      memory = memory.with(new Footing(tenure, memory.footing().isCopy()));
+      memory = memory.with(memory.footing().withAside(tenure));
     }
   }
 
@@ -464,6 +466,7 @@ public final class Fence implements Endpoint {
 
   private void judgeOwn(long nowNanos) {
     long tenure = own.tenure().id();
+    memory = memory.with(memory.footing().withSuspect(own.isSuspect()));
     boolean isReplaced = isReplaced(tenure);
     if (!isReplaced && tenure != 0) reviewFooting(tenure, nowNanos);
     else listedUntilTick = ticks + PATIENCE_TICKS;

@@ -26,7 +26,7 @@ class FenceFileTest {
           List.of(new Sighting(new Region("lisbon"), 8, new Epoch(7), IDS, List.of())),
           List.of(new Sighting(new Region("lisbon"), Long.MAX_VALUE, new Epoch(6), IDS, List.of())),
           List.of(new Place(Long.MAX_VALUE, IDS.getFirst(), "lisbon-1:7400")),
-          new Footing(-7, true));
+          new Footing(-7, true, true));
 
   @TempDir Path folder;
 

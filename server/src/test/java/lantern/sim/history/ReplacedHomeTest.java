@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
@@ -22,8 +23,8 @@ import lantern.base.peer.Service;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.replication.fence.FenceMemory;
-import lantern.replication.fence.Footing;
 import lantern.replication.fence.OldMachine;
+import lantern.replication.fence.Sighting;
 import lantern.sim.GatewayHost;
 import lantern.sim.Host;
 import lantern.sim.Machine;
@@ -69,10 +70,14 @@ class ReplacedHomeTest {
   }
 
   private Cursor store(Host via) {
+    return store(via, topic);
+  }
+
+  private Cursor store(Host via, Topic in) {
     var stored = new Outcome[1];
     world.runUntil(
         "a publish is stored",
-        () -> (stored[0] = world.publish(via, topic)) instanceof Outcome.Stored);
+        () -> (stored[0] = world.publish(via, in)) instanceof Outcome.Stored);
     return ((Outcome.Stored) stored[0]).cursor();
   }
 
@@ -811,11 +816,21 @@ class ReplacedHomeTest {
     create(3, 3);
     var machine = far.getFirst();
     var folder = machine.kill().snapshot();
-    var ended = folder.fence().found().stream().filter(it -> it.home().equals(home)).toList();
-    assertEquals(1, ended.size());
-    var drilled = new FenceMemory(ended, List.of(), List.of(), List.of(), Footing.FIRM);
 
-    machine.restore(new Machine.Snapshot(folder.files(), folder.births(), 0, drilled));
+    machine.restore(drilled(folder, foundAtHome(machine)));
+
+    world.settle();
+  }
+
+  @Test
+  void norDoesOneThatWentBackByBlocks() {
+    create(3, 3);
+    var machine = far.getFirst();
+    var folder = machine.snapshot();
+    store(machine, world.topicsOf(world.topology.lanes(machine.region).getFirst()).getFirst());
+    world.runFor(ofSeconds(1));
+
+    machine.restoreDataVolume(drilled(folder, foundAtHome(machine.kill())));
 
     world.settle();
   }
@@ -824,19 +839,29 @@ class ReplacedHomeTest {
   void norDoesOneWhoseOwnRegionNeverFormedInIt() {
     create(3, 3);
     var machine = far.getFirst();
-    var ended = machine.snapshot().fence().found().stream().filter(it -> it.home().equals(home));
-    var drilled = new FenceMemory(ended.toList(), List.of(), List.of(), List.of(), Footing.FIRM);
-    assertEquals(1, drilled.replaced().size());
+    var ended = foundAtHome(machine);
     var mend = world.isolate(List.of(machine));
     machine.wipe().start();
     world.runFor(ofSeconds(1));
     var folder = machine.kill().snapshot();
     mend.run();
 
-    machine.restore(new Machine.Snapshot(folder.files(), folder.births(), 0, drilled)).start();
+    machine.restore(drilled(folder, ended)).start();
 
     world.runFor(PROMISED);
     old.forEach(it -> assertFalse(isFenced(it)));
+  }
+
+  private List<Sighting> foundAtHome(Machine machine) {
+    var found = machine.snapshot().fence().found().stream().filter(it -> it.home().equals(home));
+    var all = found.toList();
+    assertEquals(1, all.size());
+    return all;
+  }
+
+  private static Machine.Snapshot drilled(Machine.Snapshot folder, List<Sighting> ended) {
+    var memory = new FenceMemory(ended, List.of(), List.of(), List.of(), folder.fence().footing());
+    return new Machine.Snapshot(folder.files(), folder.births(), 0, memory);
   }
 
   /** That region has lost its own disks too, and stays suspect until it is ordered to form. */
@@ -847,23 +872,30 @@ class ReplacedHomeTest {
     world.orders.areWaived = false;
     far.forEach(it -> it.wipe().start());
 
-    assertTheyRememberThroughARestart(far);
+    assertTheyRememberThrough(Machine::kill, far);
   }
 
   /** Its recovery waits for the third replica. */
   @Test
-  @KnownBug("restored-region-forgets-a-fence")
   void soDoesARestoredOneThatHasYetToRecover() {
+    assertTheyRememberThrough(Machine::kill, restoreAndStartTwoOfThree());
+  }
+
+  @Test
+  void alsoThroughAPowerCut() {
+    assertTheyRememberThrough(Machine::cutPower, restoreAndStartTwoOfThree());
+  }
+
+  private List<Machine> restoreAndStartTwoOfThree() {
     create(3, 3);
     world.judge.excuseLoss(far.getFirst().region);
     far.forEach(it -> it.restore(it.kill().snapshot()));
     var running = far.subList(0, 2);
     running.forEach(Machine::start);
-
-    assertTheyRememberThroughARestart(running);
+    return running;
   }
 
-  private void assertTheyRememberThroughARestart(List<Machine> witnesses) {
+  private void assertTheyRememberThrough(Consumer<Machine> stop, List<Machine> witnesses) {
     world.runFor(PROMISED);
     long tenure = old.getFirst().process.replica.fence().shownTenure();
     old.forEach(Machine::kill);
@@ -872,7 +904,7 @@ class ReplacedHomeTest {
     witnesses.forEach(it -> assertTrue(it.process.replica.fence().isReplaced(tenure)));
     fresh.forEach(Machine::cutPower);
 
-    witnesses.forEach(Machine::kill);
+    witnesses.forEach(stop);
     witnesses.forEach(Machine::start);
     old.forEach(Machine::start);
 

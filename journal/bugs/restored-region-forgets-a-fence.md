@@ -1,0 +1,20 @@
+# A restored region forgot a replaced home at every restart
+
+**Found by** reading, while [the same bug in an unformed region](unformed-region-forgets-a-replaced-home.md) was fixed.
+
+**How it showed.** A region was restored, and its recovery waited for a third replica. Meanwhile another home was replaced, and the two running replicas found the new one. They restarted while that was down. Nobody then knew of the order, so the old machines were not fenced, and acknowledged publishes.
+
+**Cause.** A suspect folder drops the replaced tenures as it opens, since it may be a drill's. It stays suspect until its home recovers, so it also dropped what it had learnt since.
+
+**Fix.** The file `fence` says whether the folder was suspect when it was written. A folder forgets only when it opens as a copy, or is suspect beside a file that says it was not. That replaces the special case for unformed regions, which kept the replaced tenures but still dropped the heirs.
+
+The server also writes the file before it binds its ports. Opening the disk removes the signs of a copy, so a start that then failed would have left a drill's file to be believed.
+
+**Rejected.** Tying the file to the lane's incarnation, which is drawn afresh when a folder becomes suspect. A reboot draws it afresh too, so a power cut would still forget.
+
+**Left.**
+
+- The restore itself still drops the record, since the backup may be a drill's. Any peer that knows, or the new home, gives it back. If every other region is restored while the new home is down, nothing fences the old machines until that returns. [The guide](../../docs/guides/lost-home.md#what-is-not-promised) says so.
+- A drill's folder is believed if it was still suspect in the drill, and then comes back by blocks with no mark, or its first process is killed between opening the disk and writing the file. Drills' folders are outside the fault model.
+
+**Tests.** In `ReplacedHomeTest`: `soDoesARestoredOneThatHasYetToRecover`, `alsoThroughAPowerCut` and `norDoesOneThatWentBackByBlocks`, with three mutants. No test makes a start fail after the disk has opened.
