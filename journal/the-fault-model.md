@@ -22,4 +22,4 @@
 
 ## A third reading
 
-Another model read the arguments once more, and was stricter. It holds `unclaimed-board-shows-a-stranger` refuted, since a fix is known. It also notes that a reset or a refusal would end `old-epoch-takes-other-topics-cursor`, `stale-snapshot-believed` and `known-misdescribed`, at the price of cursors and programs that work today. So the promises no longer say that Lantern cannot tell in every case. All four need a fault or a mistake that the conditions name, and none was changed.
+Another model read the arguments once more, and was stricter. It holds `unclaimed-board-shows-a-stranger` refuted, since a fix is known. It also notes that a reset or a refusal would end `old-epoch-takes-other-topics-cursor`, `stale-snapshot-believed` and `known-misdescribed`, at the price of cursors and programs that work today. So the promises no longer say that Lantern cannot tell in every case. All four need a fault or a mistake that the conditions name, and none was changed. `unclaimed-board-shows-a-stranger` has since left the conditions, and is [an open bug](bugs/unclaimed-board-shows-a-stranger.md).

@@ -8,7 +8,7 @@ import { Publisher } from 'lantern-client';
 import type pg from 'pg';
 import { outcomes, range } from '../typescript/test/fakes.ts';
 import { answers, freePort, until } from './cluster.ts';
-import { outsideFaultModel } from './marks.ts';
+import { knownBug } from './marks.ts';
 import { type RelayOptions, Rig, soon } from './outbox-rig.ts';
 import { tokenOf } from './people.ts';
 
@@ -36,7 +36,7 @@ const startRelay = (t: TestContext, options?: RelayOptions) =>
 const passesOf = ({ log }: { log: string }) => log.split('claimed the boards of lisbon').length - 1;
 
 test("a live page shows no stranger's event on a board that has yet to be claimed", {
-  ...outsideFaultModel('unclaimed-board-shows-a-stranger'),
+  ...knownBug('unclaimed-board-shows-a-stranger'),
 }, async (t) => {
   const topic = 'lisbon/unclaimed/board';
   const relay = startRelay(t);

@@ -25,4 +25,27 @@ It is what [the fix for foreign publishes](known-foreign-publish.md) left.
 
 So only the replica can know in time, as in the last row of the first table.
 
-**Test,** marked: the first in `clients/test/outbox-claims.test.ts`.
+**Test,** marked: the first in `clients/test/outbox-claims.test.ts`. It plays the first case. No test plays a page in the second.
+
+## A search for something smaller
+
+Two readers held that this is a bug, and no condition of the fault model. They are right, so it is a known issue again, and condition 5 no longer excuses it. These ideas were then weighed against the code. None was built or run.
+
+| Idea | Why not |
+|---|---|
+| Send a fact that is already stored with the event | The log does not hold an event's writer. The leader checks it and drops it. The `key` is stored, but a stranger may give any key |
+| The relay marks each event's data, and its heartbeat says that it does | Data reaches subscribers, feeds and history byte for byte, and need not be an object. A mark would change what today's programs get. A publisher that repeats an event's data would repeat the mark too |
+| Each heartbeat lists the lanes' epochs in which its generation began. A page in any other epoch loads for each event, and the relay starts a generation | It needs no change to the server, and the relay's delay does no harm, since the page waits for proof. But each topic has its own name for an epoch (`Epoch.renamedFor`), so the page would need the server's hash, and cursors would no longer be opaque. No row could be sent before its lane had been probed. And it leaves the first case |
+| A page subscribes to the owner's record, which is stored as a topic is | Gateways would carry it with no new message. But it doubles a page's topics, against its token's limit. And an event stream of 0.7.0 is refused whole for a name that it does not know |
+| `subscribed` says only whether the topic has an owner | It leaves a gap. A claim stores no event, and the reset for a stranger's event follows later. A page that opens in between finds an owner, and replays that event |
+
+## The fix to build
+
+It needs less than word of each change of owner. A topic loses its owner only by a reset or a new epoch, and after either a page subscribes again. So an answer that was true at `subscribed` stays safe.
+
+1. When a topic gets an owner, the leader also stores the topic's last number, in a second derived record beside `Topic.ownerRecord`. That number only rises, so it needs no new disk format. An owner with no such record counts from 0.
+2. A `subscribe` may ask for `owned_after`, and so may an event stream. `subscribed` then gives that number, or `null` if the topic has no owner. Nobody else pays for the lookup, or gets other bytes.
+3. `follow` asks once a snapshot has a `generation`. If the answer is `null`, or above its snapshot's `seq` and its fence, it takes the path that it has for a board below its fence (`needsSnapshot`). It loads again for an event, and does not show it. With no answer, as from 0.7.0, it does as today.
+4. A gateway keeps the number with the topic's head. While that is `null`, it asks its replica again for each such `subscribe`, since a claim sends it nothing. Otherwise its pages would load for every edit of a board that has since been claimed.
+
+**Why not now.** It changes the leader's batches, the index's reads from disk, the gateways' messages, both transports, and the client's shared subscriptions. Step 1 changes the bytes of every claim, and so the simulated runs that have owners. Step 4 is a new request between processes, which must be safe beside 0.7.0. Under an hour was left for changes to the server, which is too little to build that and test it in a mixed cluster. The bug needs both a lost history and a second publisher whose token covers the boards.
