@@ -6,7 +6,9 @@
 
 **Cause.** A suspect folder drops the replaced tenures as it opens, since it may be a drill's. It stays suspect until its home recovers, so it also dropped what it had learnt since.
 
-**Fix.** The file `fence` says whether the folder was suspect when it was written. A folder forgets only when it opens as a copy, or is suspect beside a file that says it was not. That replaces the special case for unformed regions, which kept the replaced tenures but still dropped the heirs.
+**Fix.** The file `fence` says whether the folder was suspect when it was written. A folder forgets only when it opens as a copy, or holds a suspect lane beside a file that says it was not. The earlier fix for unformed regions kept the replaced tenures, but still dropped the heirs. Both are now kept.
+
+**A wrong step.** The first version left out "holds a lane". A region whose logs had all been deleted then forgot, where the earlier fix had it remember.
 
 The server also writes the file before it binds its ports. Opening the disk removes the signs of a copy, so a start that then failed would have left a drill's file to be believed.
 
@@ -14,7 +16,7 @@ The server also writes the file before it binds its ports. Opening the disk remo
 
 **Left.**
 
-- The restore itself still drops the record, since the backup may be a drill's. Any peer that knows, or the new home, gives it back. If every other region is restored while the new home is down, nothing fences the old machines until that returns. [The guide](../../docs/guides/lost-home.md#what-is-not-promised) says so.
+- The restore itself still drops the record, since the backup may be a drill's. So does damage that makes a lane suspect while its replica is down. Any peer that knows, or the new home, gives it back. If every other region is restored while the new home is down, nothing fences the old machines until that returns. [The guide](../../docs/guides/lost-home.md#what-is-not-promised) says so.
 - A drill's folder is believed if it was still suspect in the drill, and then comes back by blocks with no mark, or its first process is killed between opening the disk and writing the file. Drills' folders are outside the fault model.
 
-**Tests.** In `ReplacedHomeTest`: `soDoesARestoredOneThatHasYetToRecover`, `alsoThroughAPowerCut` and `norDoesOneThatWentBackByBlocks`, with three mutants. No test makes a start fail after the disk has opened.
+**Tests.** In `ReplacedHomeTest`: `soDoesARestoredOneThatHasYetToRecover`, `alsoThroughAPowerCut`, `soDoesOneThatHasJustLostItsLogs` and `norDoesOneThatWentBackByBlocks`, with four mutants. No test makes a start fail after the disk has opened.

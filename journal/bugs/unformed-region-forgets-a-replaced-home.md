@@ -14,4 +14,4 @@
 
 **Left.** A restored folder forgot in the same way until its home recovered. [One rule](restored-region-forgets-a-fence.md) now covers both. If every disk that knew is lost, nothing can fence the old machines, as [the guide](../../docs/guides/lost-home.md#what-is-not-promised) says.
 
-**Tests.** `ReplacedHomeTest.aRegionThatHasYetToFormRemembersThroughARestart` and `norDoesOneWhoseOwnRegionNeverFormedInIt`, each with a mutant.
+**Tests.** `ReplacedHomeTest.aRegionThatHasYetToFormRemembersThroughARestart` and `norDoesOneWhoseOwnRegionNeverFormedInIt`. The second has a mutant.

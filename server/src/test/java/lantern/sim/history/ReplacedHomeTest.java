@@ -875,6 +875,23 @@ class ReplacedHomeTest {
     assertTheyRememberThrough(Machine::kill, far);
   }
 
+  @Test
+  void soDoesOneThatHasJustLostItsLogs() {
+    create(3, 3);
+    world.judge.excuseLoss(far.getFirst().region);
+    world.orders.areWaived = false;
+
+    assertTheyRememberThrough(ReplacedHomeTest::killAndDeleteLogs, far);
+  }
+
+  private static void killAndDeleteLogs(Machine machine) {
+    var volume = machine.kill().disk.volume;
+    volume.paths().stream()
+        .filter(file -> file.endsWith(".log") || file.startsWith("lanes/journal"))
+        .forEach(volume::unlink);
+    machine.wasHarmed = true;
+  }
+
   /** Its recovery waits for the third replica. */
   @Test
   void soDoesARestoredOneThatHasYetToRecover() {
