@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.function.BiConsumer;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
 import lantern.sim.Machine;
@@ -170,6 +172,52 @@ class RestoreTest {
           assertNotNull(machine.process.report().notReady(), "a copy serves nothing meanwhile");
           machine.cutPower();
         });
+  }
+
+  @Test
+  void aSoundReplicaThatStartsBesideSlowCopiesWaitsForTheNewEpoch() {
+    begin(3);
+    var old = store().epoch();
+    world.judge.historyIsLost = true;
+    home.forEach(Machine::kill);
+    var copies = home.subList(1, 3);
+    for (var copy : copies) copy.restore(copy.snapshot());
+    home.getFirst().start();
+    world.runFor(ofSeconds(2));
+
+    var mends = copies.stream().map(Machine::start).map(Machine::hangDisk).toList();
+
+    assertNoneServes(old, ofSeconds(10));
+    mends.forEach(Runnable::run);
+    world.settle();
+  }
+
+  @Test
+  void soDoesACopyThatIsCutOffBeforeItsNeighboursHaveStoredThatEpoch() {
+    begin(3);
+    var old = store().epoch();
+    var lane = topic.lane(world.topology);
+    world.runFor(ofSeconds(1)).judge.historyIsLost = true;
+    for (var copy : home) copy.restore(copy.kill().snapshot());
+    home.forEach(Machine::start);
+    world.time.run(ofSeconds(10).toNanos(), () -> !world.leaders(lane).isEmpty());
+
+    var mend = world.isolate(world.leaders(lane));
+
+    assertNoneServes(old, ofSeconds(10));
+    mend.run();
+    world.settle();
+  }
+
+  private void assertNoneServes(Epoch old, Duration during) {
+    var lane = topic.lane(world.topology);
+    for (long millis = 0; millis < during.toMillis(); millis += 10) {
+      world.runFor(ofMillis(10));
+      for (var machine : home) {
+        if (machine.process.report().notReady() == null)
+          assertNotEquals(old, machine.process.lane(lane).committed().epoch(), machine + "");
+      }
+    }
   }
 
   @Test
