@@ -16,7 +16,7 @@ import lantern.sim.World;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Of a home's five replicas, one freezes and two die. */
+/** Of a home's five replicas, three freeze or die. */
 class LostMajorityTest {
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 3));
@@ -36,22 +36,53 @@ class LostMajorityTest {
       lost.subList(1, 3).forEach(Machine::kill);
       world.runFor(ofSeconds(2));
 
-      var waiting = new ArrayList<String>();
-      for (int round = 0; round < 20; round++) {
-        for (var via : world.hosts()) {
-          if (lost.contains(via)) continue;
-          String call = via + " in round " + round;
-          waiting.add(call);
-          world.author.publish(
-              via,
-              List.of(world.author.draft(world.topics.getFirst())),
-              outcomes -> {
-                if (outcomes.equals(List.of(Refused.HOME_UNREACHABLE))) waiting.remove(call);
-              });
-        }
-        world.runFor(ofMillis(100));
-        assertEquals(List.of(), waiting);
+      assertEachRefusesAtOnce(world, lost);
+    }
+  }
+
+  /** A busy leader steps down a second later, and a busy follower gives it up later again. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoesABusyFollowerThatStillBelievesInItsLeader(long seed) {
+    try (var world = new World(Settings.of(5, 1).withLanes(1), seed)) {
+      world.settle().runFor(ofSeconds(5));
+      stutter(world, world.in(0), 8);
+      var lost = new ArrayList<>(world.in(0));
+      lost.removeAll(world.leaders(world.topology.lanes().getFirst()));
+      lost.removeFirst();
+      lost.forEach(Machine::kill);
+      stutter(world, world.in(0).stream().filter(Machine::isUp).toList(), 8);
+
+      assertEachRefusesAtOnce(world, lost);
+    }
+  }
+
+  /** For a quarter of a second each time. */
+  private static void stutter(World world, List<Machine> machines, int times) {
+    for (int i = 0; i < times; i++) {
+      machines.forEach(it -> it.process.pause());
+      world.runFor(ofMillis(130));
+      machines.forEach(it -> it.process.resume());
+      world.runFor(ofMillis(120));
+    }
+  }
+
+  private static void assertEachRefusesAtOnce(World world, List<Machine> lost) {
+    var waiting = new ArrayList<String>();
+    for (int round = 0; round < 20; round++) {
+      for (var via : world.hosts()) {
+        if (lost.contains(via)) continue;
+        String call = via + " in round " + round;
+        waiting.add(call);
+        world.author.publish(
+            via,
+            List.of(world.author.draft(world.topics.getFirst())),
+            outcomes -> {
+              if (outcomes.equals(List.of(Refused.HOME_UNREACHABLE))) waiting.remove(call);
+            });
       }
+      world.runFor(ofMillis(100));
+      assertEquals(List.of(), waiting);
     }
   }
 }
