@@ -31,6 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -52,7 +53,7 @@ public final class SpillFile implements Closeable, Scratch {
   private static final int TAG_BYTES = 16;
   private static final int SEALED_BLOCK_BYTES = BLOCK_BYTES + TAG_BYTES;
 
-  /** A disk that finishes no write in this time is not waited for. */
+  /** A disk that finishes no read or write in this time is not waited for. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
 
   /** Time for those who were last given room to read their events and use it. */
@@ -64,6 +65,7 @@ public final class SpillFile implements Closeable, Scratch {
   private final Path path;
   private final BooleanSupplier diskHasRoom;
   private final ExecutorService thread;
+  private final LongSupplier clock;
   private final Semaphore roomForUnwritten;
   private final int unwrittenMaxBytes;
   private final SecureRandom random = new SecureRandom();
@@ -79,7 +81,7 @@ public final class SpillFile implements Closeable, Scratch {
   private volatile long takenBytes;
   private volatile long maxBytes = Long.MAX_VALUE;
 
-  /** When the last write ended, or the first came after a quiet spell. */
+  /** When the last read or write ended, or the first write came after a quiet spell. */
   private volatile long progressNanos;
 
   /**
@@ -93,12 +95,18 @@ public final class SpillFile implements Closeable, Scratch {
         path,
         unwrittenMaxBytes,
         diskHasRoom,
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spill").daemon().factory()));
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spill").daemon().factory()),
+        System::nanoTime);
   }
 
   SpillFile(
-      Path path, long unwrittenMaxBytes, BooleanSupplier diskHasRoom, ExecutorService thread) {
+      Path path,
+      long unwrittenMaxBytes,
+      BooleanSupplier diskHasRoom,
+      ExecutorService thread,
+      LongSupplier nanoTime) {
     this.thread = thread;
+    this.clock = nanoTime;
     this.unwrittenMaxBytes = Math.toIntExact(unwrittenMaxBytes);
     this.roomForUnwritten = new Semaphore(this.unwrittenMaxBytes);
     this.path = path;
@@ -121,7 +129,7 @@ public final class SpillFile implements Closeable, Scratch {
 
     /** It has been written, or probably will be. */
     boolean isSound() {
-      return isStored || (!isLost && System.nanoTime() - progressNanos < PATIENCE_NANOS);
+      return isStored || (!isLost && clock.getAsLong() - progressNanos < PATIENCE_NANOS);
     }
 
     /** Gives some bytes from an offset on, or nothing if they were lost. */
@@ -177,6 +185,7 @@ public final class SpillFile implements Closeable, Scratch {
       while (bytes.hasRemaining()) {
         if (file().read(bytes, startOf(blocks[i]) + bytes.position()) < 0) throw new EOFException();
       }
+      progressNanos = clock.getAsLong();
       return bytes.array();
     }
 
@@ -214,7 +223,7 @@ public final class SpillFile implements Closeable, Scratch {
   /** The array must not change. A write that fails shows when its bytes are read. */
   Extent write(byte[] array) {
     var extent = new Extent(array.length);
-    if (unwrittenBytes() == 0) progressNanos = System.nanoTime();
+    if (unwrittenBytes() == 0) progressNanos = clock.getAsLong();
     if (!roomForUnwritten.tryAcquire(array.length)) {
       extent.isLost = true;
       return extent;
@@ -222,7 +231,7 @@ public final class SpillFile implements Closeable, Scratch {
     thread.execute(
         () -> {
           extent.store(array);
-          progressNanos = System.nanoTime();
+          progressNanos = clock.getAsLong();
           roomForUnwritten.release(array.length);
         });
     return extent;
@@ -231,7 +240,7 @@ public final class SpillFile implements Closeable, Scratch {
   /** Whether it is worth waiting before the next write. A disk that hangs is not waited for. */
   boolean isBehind() {
     return unwrittenBytes() > unwrittenMaxBytes / 4
-        && System.nanoTime() - progressNanos < PATIENCE_NANOS;
+        && clock.getAsLong() - progressNanos < PATIENCE_NANOS;
   }
 
   /** Runs an action, on any thread, when it is worth asking {@link #isBehind} again. */

@@ -1,6 +1,7 @@
 package lantern.edge.port.wire;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,7 +42,7 @@ class SpillFileTest {
     var disk = new SteppedDisk();
     var random = new Random(1);
     var held = new LinkedHashMap<SpillFile.Extent, byte[]>();
-    try (var file = new SpillFile(path, 16 << 20, () -> true, disk)) {
+    try (var file = new SpillFile(path, 16 << 20, () -> true, disk, System::nanoTime)) {
       for (int round = 0; round < 5; round++) {
         for (int i = 0; i < 100; i++) {
           var array = new byte[1 + random.nextInt(60_000)];
@@ -62,6 +64,30 @@ class SpillFileTest {
     }
   }
 
+  /** Writers that stop waiting overrun the queue, and their readers are closed. */
+  @Test
+  void aDiskThatIsBusyWithReadsIsWaitedForAndOneThatHangsIsNot(@TempDir Path folder)
+      throws Exception {
+    var disk = new SteppedDisk();
+    var nowNanos = new AtomicLong();
+    try (var file =
+        new SpillFile(folder.resolve("spill"), 200_000, () -> true, disk, nowNanos::get)) {
+      var stored = file.write(new byte[10]);
+      disk.work();
+      for (int i = 0; i < 10; i++) stored.read(0, 10, _ -> {});
+      var queued = file.write(new byte[60_000]);
+
+      for (int i = 0; i < 10; i++) {
+        nowNanos.addAndGet(MILLISECONDS.toNanos(100));
+        disk.work();
+        assertTrue(file.isBehind() && queued.isSound(), "after read " + i);
+      }
+
+      nowNanos.addAndGet(MILLISECONDS.toNanos(500));
+      assertFalse(file.isBehind() || queued.isSound());
+    }
+  }
+
   @Test
   void itGivesBackTheRoomThatTheLogsNeedAndKeepsTheRest(@TempDir Path folder) throws Exception {
     Path seen = Files.createFile(folder.resolve("seen"));
@@ -69,7 +95,7 @@ class SpillFileTest {
     var disk = new SteppedDisk();
     var array = new byte[60_000];
     new Random(1).nextBytes(array);
-    try (var file = new SpillFile(path, 16 << 20, () -> true, disk)) {
+    try (var file = new SpillFile(path, 16 << 20, () -> true, disk, System::nanoTime)) {
       var kept = file.write(array);
       var dropped = file.write(array);
       while (!disk.isIdle()) disk.work();
