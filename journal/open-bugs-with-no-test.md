@@ -15,7 +15,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It still shows on saturated machines. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
 | A gateway's `not_ready` under a recalled bar | Two runs of two on real processes, by a model | It was not traced, and may be `gateway-misses-an-undone-order` |
 | Pieces that were fetched again after two homes were formed again | Seed 8440016 of `faults`, at 398ca25d | It was not traced, and later builds draw another world |
-| A restored replica serves its backup's epoch | `UpgradeClusterTest` met it once, on a saturated machine. The recovery did not commit for 4 s, and the replica became ready meanwhile, as one with no majority does. That test now waits for the new epoch, which it did not require before | No scenario has been written yet, and 0.7.0 was not tried |
+| A sound replica serves the old epoch until its restored home recovers | [The audit](bugs/starting-replica-serves-an-ending-epoch.md), perhaps | It cannot tell that from a lost majority, in which it must serve |
 | A few 429s when the MTU falls | The audit, in some runs | [It was tried in the simulator](bugs/slow-disks-elect-nobody.md), and did not show |
 | [A stream that moves to another process](bugs/new-token-stops-event-streams.md) | It is what that fix left, by reading | No test has been written yet |
 | A rare second copy with no silent path | Two regions got 77 bytes twice in the audit's seed 70109. [The simulator's seed 300238](seals.md) had a second copy at 54daf1c8 | Neither was traced. An audit's seed does not fix its timing, and each build draws another world from a simulator's seed |
