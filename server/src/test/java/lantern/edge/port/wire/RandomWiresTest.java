@@ -78,7 +78,8 @@ class RandomWiresTest {
       this.inBursts = inBursts;
       random = new SplittableRandom(seed);
       // A reader is in one large frame at a time, so the disk falls behind but refuses none.
-      file = new SpillFile(path, (long) READERS * MAX_DATA_BYTES, () -> true, disk, System::nanoTime);
+      file =
+          new SpillFile(path, (long) READERS * MAX_DATA_BYTES, () -> true, disk, System::nanoTime);
       buffer = new WriteBuffer(anyUpTo(1 << 20), anyUpTo(1 << 19), file, disk::answer);
     }
 
