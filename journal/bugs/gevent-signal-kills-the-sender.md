@@ -11,5 +11,3 @@
 **Cost.** None.
 
 **What is left,** as that test's marked case. An exception that lands in the loop's own bookkeeping, such as between taking a batch and sending it, leaves those events with no outcome, and `close` waits for them. Masking signals for each turn would not do, since gevent's real threads could still take one. Starting a new loop with every unsettled event would, and was not built.
-
-On a later reading, that would not end it either. The exception can also land inside asyncio, between taking a callback and running it, and so lose the one that would wake `close`. Only a sender on a real thread is out of a handler's reach, and that would move futures' callbacks and the token function out of gevent.

@@ -12,6 +12,6 @@
 
 **A first event at exit.** Python 3.12 starts no thread there, so a publisher that had never been used raised `RuntimeError`. Now each such call runs a loop on its caller's thread until it has its outcome (`CallersLoop`). That costs a connection and a token for each call, `submit` waits, and nothing bounds a token function that hangs. Starting the thread with the publisher was not chosen: it would run before every fork, and would not help a publisher that is made at exit. The test refuses threads by itself, and also passes on 3.12.
 
-**`AsyncPublisher` and `Lantern`** run on the application's own loop, and needed [a fix of their own](python-async-fails-once-main-has-returned.md).
+**What remains,** as `python-async-fails-once-main-has-returned`, with a marked test. `AsyncPublisher` and `Lantern` run on the application's own loop, whose executor calls the token function and looks up hosts. Workers of our own would mend only the first, since httpx and websockets ask the loop for the second.
 
 **Cost.** Two idle threads for each publisher in use.

@@ -5,7 +5,6 @@ from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import ConnectionClosed
 
 from ._addresses import Addresses, redial_wait
-from ._after_main import mend_lookups
 from ._errors import LanternError
 from ._session import HEARTBEAT_S, Session, Shared
 from ._stream import Stream
@@ -103,7 +102,6 @@ class Connection:
             self._timeouts += session.timed_out
 
     async def _dial(self, url: str) -> ClientConnection:
-        mend_lookups()
         return await connect(
             f"ws{url.removeprefix('http')}/v1/ws?heartbeat={HEARTBEAT_S}&movable=1",
             ssl=(self._shared.ssl_context or True) if url.startswith("https") else None,

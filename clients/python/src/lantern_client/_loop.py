@@ -41,8 +41,8 @@ class LastingLoop(asyncio.SelectorEventLoop):
     def __init__(self) -> None:
         self._between_turns = RestingSelector()
         super().__init__(self._between_turns)
-        self._workers = Workers(_MOST_WORKERS)
-        self._scribe = Workers(1)
+        self._workers = _Workers(_MOST_WORKERS)
+        self._scribe = _Workers(1)
         self.runner: int | None = None
         """Its thread. Under eventlet, all others also find this loop running."""
 
@@ -105,7 +105,7 @@ def _log_aside(record: logging.LogRecord) -> bool:
     return True
 
 
-class Workers(Executor):
+class _Workers(Executor):
     """Daemon threads, so a call that hangs does not keep the process alive."""
 
     def __init__(self, most: int) -> None:

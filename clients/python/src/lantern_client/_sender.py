@@ -7,7 +7,6 @@ from time import monotonic
 
 import httpx
 
-from ._after_main import mend_lookups
 from ._drafts import Draft
 from ._errors import LanternError
 from ._pace import BURST_S
@@ -73,7 +72,6 @@ class Sender:
         """One attempt at a request other than a publish."""
         try:
             token = await self._tokens.get()
-            mend_lookups()
             async with asyncio.timeout(TIMEOUT_S):
                 response = await self._http.post(url, json=body, headers=_bearer(token))
         except LanternError as no_token:
@@ -131,7 +129,6 @@ class Sender:
         start = monotonic()
         if seal := route.seal.to_show(start):
             headers["lantern-seal"] = seal
-        mend_lookups()
         try:
             async with asyncio.timeout(limit):
                 response = await self._http.post(f"{url}/v1/publish", content=body, headers=headers)

@@ -11,7 +11,6 @@ from typing import Any
 import jwt
 
 from ._addresses import backoff
-from ._after_main import to_thread
 from ._errors import LanternError
 
 Token = str | Callable[[], str | Awaitable[str]]
@@ -65,7 +64,7 @@ class Tokens:
         try:
             async with asyncio.timeout(_FETCH_TIMEOUT_S):
                 # A plain function may block, which the event loop must not.
-                given = await to_thread(fetch)
+                given = await asyncio.to_thread(fetch)
                 token = _checked(await given if inspect.isawaitable(given) else given)
             self._use_for(_likely_life(token))
             self._token, self._failures = token, 0
