@@ -12,10 +12,15 @@ cache_of() {
 # Replicas that are running keep the old file mapped, so it is replaced and never written over.
 prepare() (
   file=$(cache_of "$1") work=$1/training
-  [[ -f $file ]] && exit 0
+  finish_if_prepared() {
+    [[ -f $file ]] || return 0
+    echo "lantern: prepared; replicas and gateways will start with $file" >&2
+    exit 0
+  }
+  finish_if_prepared
   take_lock "$work.lock" "cannot write to $1; run this as its owner"
   trap 'rm -rf "$work" "$work.lock"' EXIT
-  [[ -f $file ]] && exit 0 # Whoever had the lock has made it.
+  finish_if_prepared # Whoever had the lock has made it.
   echo "lantern: training the JVM, so that replicas and gateways start fast" >&2
   rm -rf "$work"
   mkdir "$work"
@@ -35,4 +40,5 @@ prepare() (
   chmod a+r "$work/new.aot"
   mv "$work/new.aot" "$file"
   for old in "$1"/lantern-*.aot; do [[ $old == "$file" ]] || rm -f "$old"; done
+  finish_if_prepared
 )

@@ -1,6 +1,6 @@
 // What an operator runs beside the replicas: `status`, `prepare` and the alert rules.
 
-import { equal, rejects } from 'node:assert/strict';
+import { equal, match, rejects } from 'node:assert/strict';
 import { spawn, spawnSync } from 'node:child_process';
 import { copyFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
@@ -45,16 +45,23 @@ test("status names a gateway's bad key file", async (t) => {
   );
 });
 
-/** Prepares an installation whose JVM's cache is a copy of the jar, and gives that cache's text. */
-async function prepare(folder: string, jar: string, thenRun = 'true'): Promise<string> {
+const PREPARE = `export JAVA_HOME=$0; source scripts/lock.sh; source scripts/cache.sh
+  prepare "$0" lantern`;
+
+/** Makes an installation whose JVM's cache is a copy of the jar. */
+function install(folder: string, jar: string, thenRun = 'true'): void {
   mkdirSync(join(folder, 'bin'), { recursive: true });
   writeFileSync(join(folder, 'release'), 'JAVA_VERSION="25"');
   writeFileSync(join(folder, 'lantern.jar'), jar);
   const java = `#!/bin/sh
     cp "$JAVA_HOME/lantern.jar" "$JAVA_HOME/training/new.aot"; ${thenRun}`;
   writeFileSync(join(folder, 'bin', 'java'), java, { mode: 0o755 });
-  const script = `export JAVA_HOME=$0; source scripts/lock.sh; source scripts/cache.sh
-    prepare "$0" lantern && cache_of "$0"`;
+}
+
+/** Prepares such an installation, and gives its cache's text. */
+async function prepare(folder: string, jar: string, thenRun = 'true'): Promise<string> {
+  install(folder, jar, thenRun);
+  const script = `${PREPARE} && cache_of "$0"`;
   return readFileSync(await output(ROOT, 'bash', ['-c', script, folder]), 'utf8');
 }
 
@@ -62,6 +69,16 @@ test('prepare trains again after an upgrade in the same folder', async (t) => {
   const folder = temporaryFolder(t);
   for (const build of ['the old build', 'a newer and larger build']) {
     equal(await prepare(folder, build), build);
+  }
+});
+
+test('prepare says where its cache is, also when it has nothing to do', async (t) => {
+  const folder = temporaryFolder(t);
+  install(folder, 'a build');
+  for (const isFirst of [true, false]) {
+    const said = await output(ROOT, 'bash', ['-c', `${PREPARE} 2>&1`, folder]);
+    equal(said.includes('training the JVM'), isFirst);
+    match(said, /lantern: prepared; .*\.aot$/m);
   }
 });
 

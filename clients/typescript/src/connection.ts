@@ -8,6 +8,7 @@ import { Lease } from './lease.ts';
 import {
   CLOSE_BUSY,
   CLOSE_FOR_GOOD,
+  CLOSE_RESTARTING,
   CLOSE_TOO_LARGE,
   CLOSE_UNAUTHORIZED,
   NO_TOPIC,
@@ -250,6 +251,8 @@ export class Connection {
         this.drop(new LanternError('unauthorized', cause || 'the token was refused'));
       } else if (code === CLOSE_BUSY) {
         this.#failed(reason, async () => 'the replica is full or not ready');
+      } else if (code === CLOSE_RESTARTING && this.#state !== 'connected') {
+        this.#failed(reason, async () => 'the replica is stopping or restarting');
       } else this.#failed(reason);
     });
   }

@@ -32,7 +32,10 @@ async function diagnose(socketUrl: string): Promise<string> {
     const { message } = await response.json().catch(() => ({}));
     if (status === 404) return 'it has no such path; an address stops before "/v1"';
     if (status === 400 || status === 426) {
-      return 'it answers HTTP but not WebSocket; does a proxy drop the Upgrade header?';
+      return 'it answers HTTP but not WebSocket; unless it has just started, does a proxy drop the Upgrade header?';
+    }
+    if (status >= 502 && status <= 504 && !message) {
+      return `it answers ${status}; the replicas behind it may be down or restarting`;
     }
     return `it answers ${status}, ${message ?? 'and not as a replica does; is a proxy in the way?'}`;
   } catch {

@@ -94,7 +94,8 @@ test('takes no step of the wall clock for silence', async (t) => {
 for (const [answer, cause] of [
   [404, /an address stops before "\/v1"/],
   [400, /drop the Upgrade header/],
-  [502, /answers 502/],
+  [403, /answers 403.*is a proxy in the way/],
+  [502, /answers 502; the replicas behind it may be down or restarting/],
   [undefined, /certificate/],
 ] as const) {
   test(`says why it cannot connect, once for each address, when HTTP gets ${answer}`, async (t) => {
@@ -110,6 +111,17 @@ for (const [answer, cause] of [
     match(errors.join(), cause);
   });
 }
+
+test('says that a replica is restarting, and blames no proxy', async (t) => {
+  const told: string[] = [];
+  const onError = ({ message }: Error) => told.push(message);
+  const { accepted, fetch, pass } = scene(t, { token: jwt(60), onError });
+  fetch.mock.mockImplementation(async () => new Response('', { status: 400 }));
+  for (let i = 0; i < 7; i++) (await accepted()).hangUp(1012);
+  await pass();
+  equal(told.length, 2);
+  for (const message of told) match(message, /: the replica is stopping or restarting$/);
+});
 
 test('passes on what is wrong with a token', async (t) => {
   const told: string[] = [];

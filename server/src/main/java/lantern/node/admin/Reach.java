@@ -67,10 +67,18 @@ record Reach(RegionView region, RegionView home) {
   }
 
   private String cutOffAdvice() {
-    if (isHomeMostlyDown()) return ", where too few replicas answer; start or resume them";
+    if (isHomeMostlyDown())
+      return ", where too few replicas answer; start or resume them" + lostHomeAdvice();
     if (hasHomeJustStarted()) return ", which has just started; look again in a few seconds";
     if (!isHeard()) return networkAdvice();
     return ", though its region reaches it; if it is catching up, wait, or else check its disk and its links to its neighbours";
+  }
+
+  /** A replica that still answers may hold the home's events, so nobody is told to give them up. */
+  private String lostHomeAdvice() {
+    return home.states().isEmpty()
+        ? ". If all are lost for good, read docs/guides/lost-home.md on `lantern form --accept-loss`"
+        : "";
   }
 
   private String networkAdvice() {

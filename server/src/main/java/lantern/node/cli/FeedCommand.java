@@ -28,6 +28,9 @@ import picocli.CommandLine.Parameters;
       "  lantern tail 'lisbon/acme/*'"
     })
 final class FeedCommand implements Callable<Integer> {
+  private static final String NO_FEEDS =
+      "%s has no feeds. If it is a client port, it runs a release before 0.8.0: upgrade every replica and gateway, and then run `lantern upgrade finish`";
+
   private record Answer(
       @Nullable String cursor, @Nullable String error, @Nullable String message) {}
 
@@ -63,7 +66,8 @@ final class FeedCommand implements Callable<Integer> {
     var body = Map.<String, Object>of("feed", feed, "on", state.equals("on"));
     var response = ClientOptions.post(http, url + "/v1/feeds", body);
     Answer answer = Json.read(response.body().getBytes(UTF_8), Answer.class);
-    if (response.statusCode() != 200) Terminal.complain(answer.error + ": " + answer.message);
+    if ("not_found".equals(answer.error)) Terminal.complain(NO_FEEDS.formatted(url));
+    else if (response.statusCode() != 200) Terminal.complain(answer.error + ": " + answer.message);
     else if (answer.cursor != null) System.out.println(Terminal.oneLine(answer.cursor));
     return response.statusCode() == 200;
   }

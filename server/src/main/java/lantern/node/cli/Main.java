@@ -16,6 +16,7 @@ import lantern.base.config.ConfigException;
 import lantern.base.config.Notation;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.RunLast;
@@ -51,7 +52,8 @@ public final class Main {
           ConfigCommand.class,
           VouchCommand.class,
           UpgradeCommand.class,
-          PrepareCommand.class);
+          PrepareCommand.class,
+          HelpCommand.class);
 
   private Main() {}
 

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import lantern.node.admin.ClusterView.Problem;
+import lantern.node.admin.ClusterView.RegionView;
 import lantern.node.admin.ReplicaState.Feed;
 import lantern.node.admin.ReplicaState.Home;
 import lantern.node.admin.ReplicaState.Peers;
@@ -87,6 +88,18 @@ class DiagnosisTest {
   }
 
   @Test
+  void theWayToReplaceAHomeIsShownOnlyIfNoneOfItAnswers() {
+    sydney.homes = List.of(new Home("lisbon", "cut_off", 9000L, 0, 0, 0, 0));
+    String advice = "cut off from lisbon, where too few replicas answer; start or resume them";
+    assertProblemsWith(lisbon.view(2), "is down", advice);
+    assertProblemsWith(
+        lisbon.view(3),
+        "is down",
+        advice
+            + ". If all are lost for good, read docs/guides/lost-home.md on `lantern form --accept-loss`");
+  }
+
+  @Test
   void aDiskThatRefusesWritesIsCalledNeitherFullNorHung() {
     sydney.disk = new ReplicaState.Disk("full", 0, 50_000_000_000L, true, "on", List.of());
     sydney.secondIsSick = "its disk hangs; check the device";
@@ -101,7 +114,11 @@ class DiagnosisTest {
   }
 
   private void assertProblems(String... expected) {
-    var view = ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0), sydney.view(0)));
+    assertProblemsWith(lisbon.view(0), expected);
+  }
+
+  private void assertProblemsWith(RegionView home, String... expected) {
+    var view = ClusterView.of(Instant.EPOCH, List.of(home, sydney.view(0)));
     assertEquals(List.of(expected), view.problems().stream().map(Problem::what).toList());
   }
 }

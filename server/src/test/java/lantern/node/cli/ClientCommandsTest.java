@@ -2,6 +2,7 @@ package lantern.node.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayInputStream;
@@ -33,13 +34,16 @@ class ClientCommandsTest {
   private final Queue<Answer> script = new ConcurrentLinkedQueue<>();
   private final List<String> queries = new CopyOnWriteArrayList<>();
   private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream complaints = new ByteArrayOutputStream();
   private final PrintStream realOut = System.out;
+  private final PrintStream realErr = System.err;
   private final InputStream realIn = System.in;
   private HttpServer server;
 
   @BeforeEach
   void serve() throws IOException {
     System.setOut(new PrintStream(printed, true, UTF_8));
+    System.setErr(new PrintStream(complaints, true, UTF_8));
     server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(
         "/",
@@ -58,6 +62,7 @@ class ClientCommandsTest {
   void stop() {
     server.stop(0);
     System.setOut(realOut);
+    System.setErr(realErr);
     System.setIn(realIn);
   }
 
@@ -154,6 +159,29 @@ class ClientCommandsTest {
     assertEquals(1, run("publish", "a/caf\uFFFD\uFFFD", "1"));
 
     assertEquals(List.of(), queries);
+  }
+
+  @Test
+  void feedSaysThatAReplicaWithNoFeedsNeedsAnUpgrade() {
+    script.add(new Answer(404, "{\"error\":\"not_found\",\"message\":\"use /v1/publish\"}"));
+
+    assertEquals(1, run("feed", "on", "lisbon/*"));
+
+    String said = complaints.toString(UTF_8);
+    assertTrue(said.contains("a release before 0.8.0") && said.contains("upgrade finish"), said);
+  }
+
+  @Test
+  void helpPrintsWhatTheOptionDoes() {
+    assertEquals(printedBy("--help"), printedBy("help"));
+    assertEquals(printedBy("feed", "--help"), printedBy("help", "feed"));
+    assertTrue(printedBy("help", "feed").startsWith("Usage: lantern feed"));
+  }
+
+  private String printedBy(String... words) {
+    printed.reset();
+    assertEquals(0, Main.commandLine().execute(words));
+    return printed.toString(UTF_8);
   }
 
   private static String event(int seq) {
