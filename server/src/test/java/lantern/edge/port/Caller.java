@@ -57,6 +57,11 @@ final class Caller implements AutoCloseable {
     return request("POST /v1/publish", length + lines).write(body);
   }
 
+  /** Only without TLS. */
+  void awaitUnread(int bytes) throws IOException, InterruptedException {
+    while (in.available() < bytes) Thread.sleep(5);
+  }
+
   void finishSending() throws IOException {
     socket.shutdownOutput();
   }

@@ -129,7 +129,8 @@ public final class Port implements AutoCloseable {
             meters,
             _ -> false);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    gateway = ClientPort.start(anyPort, parts, limits, transport);
+    // The spill file's clock stands still, so a starved thread never passes for a disk that hangs.
+    gateway = ClientPort.start(anyPort, parts, limits, transport, () -> 0);
   }
 
   Port() throws IOException {

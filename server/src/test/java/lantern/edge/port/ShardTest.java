@@ -84,7 +84,8 @@ class ShardTest {
     var onlyOneReading = List.of(0L).iterator();
     var pressure = new Pressure(1, onlyOneReading::next, System.nanoTime());
     try (var port = new Port();
-        var spill = new SpillFile(port.folder.resolve("other"), 16 << 20, () -> true)) {
+        var spill =
+            new SpillFile(port.folder.resolve("other"), 16 << 20, () -> true, System::nanoTime)) {
       var results = new Counters(Stream.of());
       var admission = port.gateway.admission;
       var _ =

@@ -1,7 +1,6 @@
 package lantern.edge.port;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,9 +11,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.base.topic.Topic;
@@ -94,6 +91,8 @@ class StalledReadersTest {
   void aFrameIsFinishedAfterItsEventHasExpiredAndThenComesAReset() throws Exception {
     try (var port = new Port(TIGHT, Transport.best())) {
       List<Caller> readers = stall(port);
+      // One that only waits for the disk is a laggard too, but has begun no frame.
+      for (Caller reader : readers) reader.awaitUnread(10_000);
       for (int i = 0; i < READERS; i++) {
         port.topics.jump(topic(i), 1);
         port.topics.expireAll(topic(i));
@@ -143,16 +142,17 @@ class StalledReadersTest {
     }
   }
 
+  /** The disk finishes no write until the small frame has arrived. */
   @Test
   void whileTheDiskIsBehindLargeFramesWaitAndSmallOnesDoNot() throws Exception {
     int count = 100;
     try (var port = new Port(TIGHT, Transport.best())) {
-      var writes = new AtomicInteger();
-      var isSlow = new AtomicBoolean(true);
+      var isWriting = new CompletableFuture<Void>();
+      var hasRoom = new CompletableFuture<Boolean>();
       port.diskHasRoom =
           () -> {
-            if (isSlow.get()) LockSupport.parkNanos(MILLISECONDS.toNanos(100));
-            return writes.incrementAndGet() > 0;
+            isWriting.complete(null);
+            return hasRoom.join();
           };
       Caller viewer = port.viewer();
       var readers = new ArrayList<Caller>();
@@ -160,15 +160,16 @@ class StalledReadersTest {
         readers.add(follow(port, i));
       }
       var events = IntStream.range(0, count).mapToObj(i -> data(i, 1).getBytes(UTF_8)).toList();
-      for (int i = 0; i < count; i++) {
-        for (int seq = 1; seq <= 3; seq++) port.topics.publish(topic(i), events.get(i));
+      try {
+        for (int i = 0; i < count; i++) {
+          for (int seq = 1; seq <= 3; seq++) port.topics.publish(topic(i), events.get(i));
+        }
+        Port.await(() -> isWriting.isDone() && port.gateway.report().laggards() == count);
+        port.topics.publish(Port.BOARD, "1".getBytes(UTF_8));
+        viewer.expectFrame("'data':1");
+      } finally {
+        hasRoom.complete(true);
       }
-      Port.await(() -> port.gateway.report().laggards() == count);
-      port.topics.publish(Port.BOARD, "1".getBytes(UTF_8));
-      viewer.expectFrame("'data':1");
-      assertTrue(writes.get() < 25, "the loop waited for " + writes + " writes");
-
-      isSlow.set(false);
       for (int i = 0; i < count; i++) assertEquals(frame(i, 1), readers.get(i).event());
     }
   }
@@ -199,9 +200,15 @@ class StalledReadersTest {
       for (int seq = 1; seq <= EVENTS; seq++) {
         port.topics.publish(topic(i), data(i, seq).getBytes(UTF_8));
       }
-      Port.await(() -> port.gateway.report().laggards() == readers.size());
+      Port.await(() -> areAllStalled(port));
     }
     return readers;
+  }
+
+  /** Where the disk fails, some may have been closed already. */
+  private static boolean areAllStalled(Port port) {
+    var report = port.gateway.report();
+    return report.laggards() == report.connections();
   }
 
   private static Caller follow(Port port, int reader) throws IOException {

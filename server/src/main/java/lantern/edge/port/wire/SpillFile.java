@@ -90,13 +90,14 @@ public final class SpillFile implements Closeable, Scratch {
    * @param unwrittenMaxBytes past this an array is not kept. Past a quarter of it the disk is
    *     behind, and callers should wait for it while it makes progress
    */
-  public SpillFile(Path path, long unwrittenMaxBytes, BooleanSupplier diskHasRoom) {
+  public SpillFile(
+      Path path, long unwrittenMaxBytes, BooleanSupplier diskHasRoom, LongSupplier nanoTime) {
     this(
         path,
         unwrittenMaxBytes,
         diskHasRoom,
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spill").daemon().factory()),
-        System::nanoTime);
+        nanoTime);
   }
 
   SpillFile(

@@ -24,7 +24,7 @@ class BurstTest {
 
   @BeforeEach
   void open() {
-    file = new SpillFile(folder.resolve("spill"), 1 << 20, () -> true);
+    file = new SpillFile(folder.resolve("spill"), 1 << 20, () -> true, System::nanoTime);
     buffer = new WriteBuffer(1 << 20, 1 << 20, file, Runnable::run);
   }
 

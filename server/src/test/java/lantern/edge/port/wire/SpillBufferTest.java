@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SpillBufferTest {
   @Test
   void readersShareAnEventAndMemoryLetsGoOfTheOldest(@TempDir Path folder) {
-    try (var file = new SpillFile(folder.resolve("spill"), 16 << 20, () -> true)) {
+    try (var file = new SpillFile(folder.resolve("spill"), 16 << 20, () -> true, () -> 0)) {
       var spillBuffer = new SpillBuffer(600_000, file, Runnable::run);
       byte[] shared = new byte[TopicEvent.MAX_DATA_BYTES];
       List<SpillBuffer.Item> items =
@@ -32,7 +32,8 @@ class SpillBufferTest {
 
   @Test
   void aWriteThatFailedIsNotSharedWithLaterReaders(@TempDir Path folder) {
-    try (var file = new SpillFile(folder.resolve("spill"), 16 << 20, () -> false)) {
+    try (var file =
+        new SpillFile(folder.resolve("spill"), 16 << 20, () -> false, System::nanoTime)) {
       var spillBuffer = new SpillBuffer(300_000, file, Runnable::run);
       byte[] event = new byte[TopicEvent.MAX_DATA_BYTES];
       var stalled = spillBuffer.hold(event);

@@ -25,7 +25,7 @@ class SpillFileTest {
     // A second name outlives the unlinking of the first.
     Path seen = Files.createFile(folder.resolve("seen"));
     Path path = Files.createLink(folder.resolve("spill"), seen);
-    try (var file = new SpillFile(path, 16 << 20, () -> true)) {
+    try (var file = new SpillFile(path, 16 << 20, () -> true, System::nanoTime)) {
       var extent = file.write("a secret".repeat(5_000).getBytes(ISO_8859_1));
       var answer = new CompletableFuture<Optional<ByteBuffer>>();
       extent.read(32_000, 8, answer::complete);
