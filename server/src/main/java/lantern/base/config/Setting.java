@@ -1,5 +1,7 @@
 package lantern.base.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -49,13 +51,27 @@ record Setting(Path file, int line, String name, Node node) {
               ? ""
               : " (" + e.getContext() + " from line " + (e.getContextMark().getLine() + 1) + ")";
       throw new ConfigException(
-          "%s:%d: not valid YAML: %s%s"
-              .formatted(file, e.getProblemMark().getLine() + 1, e.getProblem(), context));
+          "%s:%d: not valid YAML: %s%s%s"
+              .formatted(
+                  file,
+                  e.getProblemMark().getLine() + 1,
+                  e.getProblem(),
+                  context,
+                  noBreakSpaceIn(content)));
     } catch (YAMLException | NumberFormatException e) {
       boolean badBytes = e.getCause() instanceof CharacterCodingException;
       throw new ConfigException(
           file + ": not valid YAML: " + (badBytes ? "not UTF-8 text" : e.getMessage()));
     }
+  }
+
+  /** Text that is pasted from a web page may have one, and it looks like any other space. */
+  private static String noBreakSpaceIn(byte[] content) {
+    String text = new String(content, UTF_8);
+    int at = text.indexOf('\u00a0');
+    if (at < 0) return "";
+    long line = text.substring(0, at + 1).lines().count();
+    return "; line " + line + " has a no-break space, so type a plain one in its place";
   }
 
   String where() {

@@ -141,6 +141,15 @@ class ConfigTest {
   }
 
   @Test
+  void namesANoBreakSpace() {
+    byte[] text = "# pasted\ncluster:\u00a0boards\nauth: none\n".getBytes(UTF_8);
+
+    String message = assertThrows(ConfigException.class, () -> load(text)).getMessage();
+
+    assertTrue(message.contains("line 2 has a no-break space"), message);
+  }
+
+  @Test
   void namesAReplicaThatIsNotListed() throws IOException {
     Config config = load(GOOD.getBytes(UTF_8));
 
