@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * Little's law the window grows until the queues behind the door hold the slack, and no further.
  *
  * <p>A <b>calm</b> door has more slack, so a burst only delays publishes. An <b>overloaded</b> one
- * is refusing. Both allow for a {@link Shortfall}. See design/overload.md.
+ * is refusing. Both allow for {@link Jitter} and a {@link Shortfall}. See design/overload.md.
  */
 final class AdmissionWindow {
   /** No publish waits at a door for longer, so that its refusal comes within a second. */
@@ -20,6 +20,12 @@ final class AdmissionWindow {
   static final long SLACK_NANOS = MILLISECONDS.toNanos(40);
 
   private static final long CALM_SLACK_NANOS = MILLISECONDS.toNanos(120);
+
+  /** The slack is at least so many times the jitter, since some seconds are worse than others. */
+  private static final int JITTER_TIMES = 3;
+
+  /** With the base on top, answers still come well before their deadline. */
+  private static final long JITTER_SLACK_MAX_NANOS = MILLISECONDS.toNanos(1400);
 
   /** Every door's floor stands in the home's queue. It evens out the doors' shares. */
   private static final long FLOOR_BYTES = 32 << 10;
@@ -62,6 +68,7 @@ final class AdmissionWindow {
 
   private final boolean isAbroad;
   private final Shortfall shortfall;
+  private final Jitter jitter = new Jitter();
 
   /** In bytes stored a nanosecond. */
   private double rate;
@@ -93,10 +100,7 @@ final class AdmissionWindow {
         shortfall.stuckBytes(insideBytes, Math.max(PATIENCE_NANOS, answerNanos), nowNanos);
     long excusedBytes = shortfall.isFlooded(nowNanos) ? 0 : shortfall.excusedBytes(nowNanos);
     long bytes =
-        isOverloaded(nowNanos)
-            ? bytes(floorBytes(), slackNanos(SLACK_NANOS))
-                + Math.min(excusedBytes, bytesStoredIn(IN_TIME_NANOS - baseNanos))
-            : calmBytes() + excusedBytes;
+        isOverloaded(nowNanos) ? overloadedBytes(excusedBytes) : calmBytes() + excusedBytes;
     return insideBytes - stuckBytes < bytes;
   }
 
@@ -196,8 +200,8 @@ final class AdmissionWindow {
     boolean isFirst = storedBytes == 0;
     storedBytes += bytes;
     long spanBytes = Math.max(insideBytes + bytes, bytesStoredIn(AVERAGED_NANOS));
-    double sinceSeconds = Math.min(0.25, (nowNanos - shortfall.movedAtNanos()) / 1e9);
-    double weight = isFirst ? 1 : Math.max(bytes / (2.0 * spanBytes), sinceSeconds);
+    long sinceNanos = Math.min(MILLISECONDS.toNanos(250), nowNanos - shortfall.movedAtNanos());
+    double weight = isFirst ? 1 : Math.max(bytes / (2.0 * spanBytes), sinceNanos / 1e9);
     rate += weight * ((double) (storedBytes - entry.storedBytes) / tookNanos - rate);
     answerNanos += (long) (weight * (tookNanos - answerNanos));
     requestBytes += (long) (weight * (bytes - requestBytes));
@@ -210,12 +214,20 @@ final class AdmissionWindow {
         Math.min(
             allowedRefusedBytes + bytes / STORED_PER_REFUSED,
             bytesStoredIn(OVERLOAD_NANOS) / STORED_PER_REFUSED);
+    jitter.noteAnswer(tookNanos, answerNanos, baseNanos, sinceNanos);
     boolean hasQueue = Math.max(answerNanos, tookNanos) - baseNanos > SLACK_NANOS;
     if (hasQueue || isFirst) queuedAtNanos = nowNanos;
     isNew &= storedBytes < (nowNanos - queuedAtNanos > WARM_NANOS ? WARM_BYTES : SURELY_WARM_BYTES);
-    shortfall.learn(isOverloaded(nowNanos), hasQueue, isNew, nowNanos);
+    shortfall.learn(isOverloaded(nowNanos), hasQueue, jitter.isQueueStanding(), isNew, nowNanos);
     long usualBytes = (long) (shortfall.usualRate() * baseNanos);
     shortfall.noteStored(bytes, Math.max(0, insideBytes + bytes - usualBytes), nowNanos);
+  }
+
+  /** Jitter and a shortfall often excuse the same bytes, so only the larger counts. */
+  private long overloadedBytes(long excusedBytes) {
+    long inTimeBytes = Math.min(excusedBytes, bytesStoredIn(IN_TIME_NANOS - baseNanos));
+    return bytes(floorBytes(), slackNanos(SLACK_NANOS))
+        + Math.max(0, inTimeBytes - bytesStoredIn(jitterSlackNanos()));
   }
 
   private long calmBytes() {
@@ -235,7 +247,11 @@ final class AdmissionWindow {
   }
 
   private long slackNanos(long leastNanos) {
-    return Math.clamp(baseNanos, leastNanos, PATIENCE_NANOS);
+    return Math.max(Math.clamp(baseNanos, leastNanos, PATIENCE_NANOS), jitterSlackNanos());
+  }
+
+  private long jitterSlackNanos() {
+    return Math.min(JITTER_TIMES * jitter.nanos(), JITTER_SLACK_MAX_NANOS);
   }
 
   private long bytesStoredIn(long nanos) {

@@ -93,8 +93,10 @@ final class Shortfall {
 
   /**
    * Call it before {@link #noteStored}. Answers come in bunches, so a period ends as one begins.
+   *
+   * @param isFull the queue stands, so the home may be storing all that it can
    */
-  void learn(boolean isOverloaded, boolean hasQueue, boolean isNew, long nowNanos) {
+  void learn(boolean isOverloaded, boolean hasQueue, boolean isFull, boolean isNew, long nowNanos) {
     if (isOverloaded) heldBytes = 0;
     floodTimes = isOverloaded ? OVERLOADED_TIMES : TIMES;
     long nanos = nowNanos - periodSinceNanos;
@@ -105,6 +107,7 @@ final class Shortfall {
     double rate = (double) periodBytes / nanos;
     if (isOverloaded) rate = rate < usualRate ? USUAL_PART * rate : usualRate;
     else if (isNew && hasQueue) rate *= USUAL_PART;
+    else if (isFull) rate = Math.clamp(usualRate, USUAL_PART * rate, rate);
     double weight = Math.min(1, nanos / MEMORY_NANOS);
     boolean isCertain =
         isOverloaded ? isFlooded(nowNanos) : rate > usualRate && (isNew || !hasQueue);

@@ -1,5 +1,7 @@
 package lantern.base.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +15,7 @@ import lantern.base.cluster.Region;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Doors in front of a model of a home, quick enough to sweep. Each lane commits one batch at a
@@ -22,6 +25,7 @@ final class ModelHome {
   private static final Outcome.Stored STORED =
       new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
   private static final int BATCH_BYTES_OF_ALL_LANES = 8 << 20;
+  private static final long DEADLINE_NANOS = 3_000_000_000L;
 
   /** What became of the publishes that were first sent in one stretch of time. */
   static final class Stretch {
@@ -40,6 +44,9 @@ final class ModelHome {
     final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     boolean isCommitting;
     long stoppedUntilNanos;
+
+    /** How many times {@link #busyMillis} its leader's host makes publishes wait just now. */
+    double busyTimes = 1;
   }
 
   final Draft draft;
@@ -47,6 +54,15 @@ final class ModelHome {
 
   /** A commit waits up to this much longer for followers, though the leader's disk is quick. */
   double followerMillis;
+
+  /** See {@link #beBusy}. */
+  private double busyMillis;
+
+  /** The doors of the connections that are free, in the order they became so. Null with no pool. */
+  private @Nullable ArrayDeque<AdmissionController> pool;
+
+  /** Attempts that wait for a connection. */
+  private final ArrayDeque<Runnable> heldUp = new ArrayDeque<>();
 
   /** As a leader of 0.7.0 does not. */
   boolean reportsQueues = true;
@@ -122,6 +138,35 @@ final class ModelHome {
     }
   }
 
+  /** Clients keep so many connections to each door, and use the one that has been free longest. */
+  void usePool(int connectionsEach) {
+    pool = new ArrayDeque<>();
+    for (int i = 0; i < connectionsEach; i++) pool.addAll(doors);
+  }
+
+  /**
+   * Publishes wait about this long for processors on the way to their leaders, whatever the load.
+   * Each leader's host has good seconds and bad ones, and a request waits for the slowest of three.
+   * One that has missed its deadline by then is refused.
+   */
+  void beBusy(double millis) {
+    if (busyMillis == 0) lanes.forEach(this::varyHost);
+    busyMillis = millis;
+  }
+
+  private void varyHost(Lane lane) {
+    lane.busyTimes = Math.min(4, Math.exp(0.7 * random.nextGaussian()));
+    after(random.nextDouble(500, 3000), () -> varyHost(lane));
+  }
+
+  private double processorMillis() {
+    if (busyMillis == 0) return 0;
+    double times = 0;
+    for (int i = 0; i < 3; i++)
+      times = Math.max(times, lanes.get(random.nextInt(lanes.size())).busyTimes);
+    return busyMillis * times * random.nextDouble(0.3, 0.8);
+  }
+
   private void offer() {
     after(1, this::offer);
     offer(draft, perSecond, stretch);
@@ -134,9 +179,15 @@ final class ModelHome {
   }
 
   private void attempt(Draft draft, Stretch began, int number) {
+    if (pool != null && pool.isEmpty()) {
+      heldUp.add(() -> attempt(draft, began, number));
+      return;
+    }
+    var door = pool == null ? doors.get(random.nextInt(doors.size())) : pool.remove();
     long askedAtNanos = nowNanos;
     Consumer<List<Outcome>> answer =
         outcomes -> {
+          if (pool != null) after(1, () -> setFree(door));
           long millis = (nowNanos - askedAtNanos) / 1_000_000;
           if (outcomes.getFirst() instanceof Outcome.Stored) {
             began.storedMillis.add(millis);
@@ -146,7 +197,6 @@ final class ModelHome {
           began.slowestRefusalMillis = Math.max(began.slowestRefusalMillis, millis);
           if (number < tries) after(1000, () -> attempt(draft, began, number + 1));
         };
-    var door = doors.get(random.nextInt(doors.size()));
     var drafts = List.of(draft);
     if (door.turnsAway(Party.of(drafts), draft.sizeBytes(), number > 1, nowNanos)) {
       answer.accept(List.of(Outcome.Refused.OVERLOADED));
@@ -155,10 +205,15 @@ final class ModelHome {
     }
   }
 
+  private void setFree(AdmissionController door) {
+    requireNonNull(pool).add(door);
+    if (!heldUp.isEmpty()) heldUp.remove().run();
+  }
+
   private void store(long askedAtNanos, Consumer<List<Outcome>> answer) {
     var lane = lanes.get(random.nextInt(lanes.size()));
     after(
-        oneWayMillis,
+        oneWayMillis + processorMillis(),
         () -> {
           lane.waiting.add(() -> answer(askedAtNanos, answer));
           commit(lane);
@@ -166,6 +221,10 @@ final class ModelHome {
   }
 
   private void answer(long askedAtNanos, Consumer<List<Outcome>> answer) {
+    if (busyMillis > 0 && nowNanos - askedAtNanos > DEADLINE_NANOS) {
+      answer.accept(List.of(Outcome.Refused.OVERLOADED));
+      return;
+    }
     int queuedMillis = gauge.queuedMillis(nowNanos - askedAtNanos - oneWayMillis * 1_000_000L);
     after(
         oneWayMillis,
