@@ -1,5 +1,6 @@
 package lantern.replication.publish;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.base.cluster.Invariants.check;
@@ -39,6 +40,12 @@ final class Hop {
   /** For a tunnel, where a large request may take as long again to cross. */
   private static final long HEAVY_WAIT_NANOS = SECONDS.toNanos(1);
 
+  /** A proposal of up to this age can still be refused within a second. */
+  private static final long REFUSABLE_NANOS = MILLISECONDS.toNanos(800);
+
+  /** Two of these measure the link's rate, before a burst has reached that age. */
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(300);
+
   /**
    * @param scope for the receiver
    */
@@ -49,7 +56,7 @@ final class Hop {
   private final Consumer<Proposal> notStored;
   private final FairQueue<String, Waiting> light = new FairQueue<>();
   private final FairQueue<String, Waiting> heavy = new FairQueue<>();
-  private final ProposalQueueLimit backlog = new ProposalQueueLimit();
+  private final ProposalQueueLimit backlog = new ProposalQueueLimit(PERIOD_NANOS);
   private final Map<Long, Proposal> unreplied = new LinkedHashMap<>();
 
   /** Waiting or unreplied. */
@@ -90,8 +97,26 @@ final class Hop {
     pump(light, TrafficClass.LIGHT, nowNanos);
     pump(heavy, TrafficClass.HEAVY, nowNanos);
     long sentBytes = unrepliedBytes - unrepliedBefore;
-    if (sentBytes > 0) backlog.noteServed(sentBytes, !hasWaiting(), nowNanos);
+    if (sentBytes > 0 && backlog.noteServed(sentBytes, !hasWaiting(), nowNanos))
+      refuseExcess(nowNanos);
     return hasWaiting();
+  }
+
+  /** Judges what heavy projects have lately added, as if the link's rate had been known by then. */
+  private void refuseExcess(long nowNanos) {
+    long[] aheadBytes = {0};
+    var excess =
+        heavy.takeIf(
+            it -> {
+              var proposal = it.proposal;
+              boolean isRefused =
+                  proposal.ageNanos(nowNanos) <= REFUSABLE_NANOS
+                      && backlog.refuses(aheadBytes[0], proposal.deadlineNanos - nowNanos);
+              if (!isRefused) aheadBytes[0] += proposal.sizeBytes;
+              return isRefused;
+            });
+    excess.forEach(it -> forget(it.proposal));
+    excess.forEach(it -> it.proposal.refuse(Outcome.Refused.OVERLOADED));
   }
 
   private void pump(FairQueue<String, Waiting> queue, TrafficClass traffic, long nowNanos) {

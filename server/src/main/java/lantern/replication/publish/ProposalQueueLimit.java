@@ -17,6 +17,7 @@ final class ProposalQueueLimit {
   /** A proposal's turn must come this long before its deadline, since rates vary. */
   private static final long MARGIN_NANOS = MILLISECONDS.toNanos(1000);
 
+  private final long periodNanos;
   private boolean isStanding;
 
   // Of this period.
@@ -29,8 +30,16 @@ final class ProposalQueueLimit {
   private double rate;
   private double earlierRate;
 
-  /** Call it after serving from the queue. */
-  void noteServed(long bytes, boolean isEmpty, long nowNanos) {
+  ProposalQueueLimit() {
+    this(PERIOD_NANOS);
+  }
+
+  ProposalQueueLimit(long periodNanos) {
+    this.periodNanos = periodNanos;
+  }
+
+  /** Call it after serving from the queue. Returns whether its rate has been measured anew. */
+  boolean noteServed(long bytes, boolean isEmpty, long nowNanos) {
     if (isEmpty) {
       clear();
     } else if (!isStanding) {
@@ -38,11 +47,13 @@ final class ProposalQueueLimit {
       beginPeriod(nowNanos);
     } else {
       servedBytes += bytes;
-      if (++servings < PERIOD_SERVINGS || nowNanos - sinceNanos < PERIOD_NANOS) return;
+      if (++servings < PERIOD_SERVINGS || nowNanos - sinceNanos < periodNanos) return false;
       earlierRate = rate;
       rate = (double) servedBytes / (nowNanos - sinceNanos);
       beginPeriod(nowNanos);
+      return true;
     }
+    return false;
   }
 
   /** The queue has been emptied. */

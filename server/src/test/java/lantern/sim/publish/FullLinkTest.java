@@ -114,13 +114,33 @@ class FullLinkTest {
     run(1, true);
   }
 
-  @Test
-  void aSlowLinkToALeaderHoldsLittleAndServesTheQuietOne() {
+  private void startBesideALeader() {
     start(Settings.of(3));
     world.settle().runFor(ofSeconds(5));
     var leader = world.leaders(quietTopic.lane(world.topology)).getFirst();
     via = world.machines.stream().filter(other -> !other.equals(leader)).findFirst().orElseThrow();
     SharedCap.cap(world, List.of(via), List.of(leader), LINK_RATE);
+  }
+
+  @Test
+  void aBurstThatALinkCannotCarryInTimeIsRefusedWithinASecond() {
+    startBesideALeader();
+    for (int i = 0; i < 5 * LINK_RATE / EVENT_BYTES; i++)
+      world.author.publish(via, drafts(floodTopic, 1, EVENT_BYTES), flood::addAll);
+
+    world.runFor(ofSeconds(1));
+    int refused = Collections.frequency(flood, Refused.OVERLOADED);
+    world.runFor(ofSeconds(5));
+
+    assertEquals(refused, Collections.frequency(flood, Refused.OVERLOADED));
+    long stored = flood.stream().filter(Outcome.Stored.class::isInstance).count();
+    assertEquals(5 * LINK_RATE / EVENT_BYTES, refused + stored);
+    assertTrue(stored * EVENT_BYTES > 1.5 * LINK_RATE, stored + " stored");
+  }
+
+  @Test
+  void aSlowLinkToALeaderHoldsLittleAndServesTheQuietOne() {
+    startBesideALeader();
     run(1, false);
     assertTrue(quietMs.getLast() < 500, quietMs.toString());
     assertTheFloodGetsTheRestAndIsNotLeftInDoubt();
