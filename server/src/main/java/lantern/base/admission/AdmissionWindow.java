@@ -76,6 +76,7 @@ final class AdmissionWindow {
   private long baseNanos;
   private long answerNanos;
   private long requestBytes;
+  private long slackBeforeFloodNanos;
   private long insideBytes;
   private long storedBytes;
 
@@ -113,7 +114,10 @@ final class AdmissionWindow {
   boolean hasRoomBesideTheLight(long nowNanos) {
     boolean givesWay = isOverloaded(nowNanos) && shortfall.isFlooded(nowNanos);
     if (!givesWay) return hasRoom(nowNanos);
-    return insideBytes < bytes(floorBytes(), slackNanos(SLACK_NANOS / 2) / 2);
+    // Jitter that came with the flood may well be its own doing.
+    long slackNanos =
+        Math.min(slackNanos(SLACK_NANOS / 2), Math.max(PATIENCE_NANOS, slackBeforeFloodNanos));
+    return insideBytes < bytes(floorBytes(), slackNanos / 2);
   }
 
   /**
@@ -215,6 +219,7 @@ final class AdmissionWindow {
             allowedRefusedBytes + bytes / STORED_PER_REFUSED,
             bytesStoredIn(OVERLOAD_NANOS) / STORED_PER_REFUSED);
     jitter.noteAnswer(tookNanos, answerNanos, baseNanos, sinceNanos);
+    if (!shortfall.isFlooded(nowNanos)) slackBeforeFloodNanos = jitterSlackNanos();
     boolean hasQueue = Math.max(answerNanos, tookNanos) - baseNanos > SLACK_NANOS;
     if (hasQueue || isFirst) queuedAtNanos = nowNanos;
     isNew &= storedBytes < (nowNanos - queuedAtNanos > WARM_NANOS ? WARM_BYTES : SURELY_WARM_BYTES);
