@@ -226,6 +226,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [TCP on a long link, and a full link that passed for a small one](tcp-on-a-long-link.md)
 - [Margins on bad links](margins-on-bad-links.md)
 - [Leaders report their queue](leaders-report-their-queue.md)
+- [Doors on busy hosts](doors-on-busy-hosts.md)
 - [Room for peers on a full network](room-for-peers.md)
 - [Tests that raced](tests-that-raced.md)
 - [Reading the second five-region run](reading-the-second-five-region-run.md)
