@@ -279,6 +279,15 @@ final class AdmissionControllerTest {
   /** Each first attempt that is refused is retried for seconds, and so prolongs the overload. */
   @Test
   void retriesTakeWhatIsLeftAndCostNoFirstAttemptItsPlace() {
+    retryBesideBunchesOfFirstAttempts(200);
+  }
+
+  @Test
+  void alsoIfFirstAttemptsComeInLargerBunches() {
+    retryBesideBunchesOfFirstAttempts(400);
+  }
+
+  private void retryBesideBunchesOfFirstAttempts(int everyMillis) {
     capacity = 2;
     flood();
     var party = Party.of(List.of(FLOOD));
@@ -286,7 +295,8 @@ final class AdmissionControllerTest {
     var retried = new Answers();
     Runnable load =
         () -> {
-          for (int i = 0; nowMillis % 200 == 0 && i < 100 * capacity; i++) offer(FLOOD, first);
+          int bunch = nowMillis % everyMillis == 0 ? everyMillis / 2 * capacity : 0;
+          for (int i = 0; i < bunch; i++) offer(FLOOD, first);
           for (int i = 0; i < 5 * capacity; i++) {
             if (!door.turnsAway(party, FLOOD.sizeBytes(), true, nowNanos())) offer(FLOOD, retried);
           }

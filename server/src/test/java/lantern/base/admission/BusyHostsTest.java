@@ -30,9 +30,14 @@ final class BusyHostsTest {
     assertEquals(0, home.run(USUAL, 5).refused + calm.refused + burst.refused);
   }
 
-  @ParameterizedTest
-  @CsvSource({"250, 100", "500, 100", "500, 300"})
-  void noDoorGoesOnRefusingAfterASlowStart(int busyMillis, int connections) {
+  @Test
+  void noDoorGoesOnRefusingAfterASlowStart() {
+    startSlowly(250, 100);
+    startSlowly(500, 100);
+    startSlowly(500, 300);
+  }
+
+  private static void startSlowly(int busyMillis, int connections) {
     var home = home(2500, connections, 0);
     var cold = home.run(USUAL, 5);
     home.beBusy(busyMillis);
