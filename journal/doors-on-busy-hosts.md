@@ -12,7 +12,7 @@ The suspect was an overloaded door's small floor. That was only half of it. A do
 
 `ModelHome` now has pools of connections, and waits that do not depend on the load and vary by lane and by the second. With 40 doors it shows the fault: some doors refuse most of what they get, the rest nothing, and that outlasts the burst.
 
-| `BusyHostsTest`, refused | Before | After |
+| `JitterTest`, refused | Before | After |
 |---|---|---|
 | A burst of 85,000 at 2.5 times the usual load, in five scenes | 18,000 to 46,000 | 0 |
 | 20,000 at the usual load, from 10 s after a slow start, in three | 6,200 to 13,500 | 0 |

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Forty doors on hosts whose answers take a few hundred milliseconds at any load. The publishers
  * have pools of connections, so a door that refuses quickly is sent more than its share.
  */
-final class BusyHostsTest {
+final class JitterTest {
   /** 13.5 MB/s, as each of five regions is offered. */
   private static final int USUAL = 1350;
 
