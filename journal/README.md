@@ -229,6 +229,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Doors on busy hosts](doors-on-busy-hosts.md)
 - [Room for peers on a full network](room-for-peers.md)
 - [Tests that raced](tests-that-raced.md)
+- [A new reader's stumbles](a-new-readers-stumbles.md)
 - [Reading the second five-region run](reading-the-second-five-region-run.md)
 
 ## Sources

@@ -34,6 +34,13 @@ With the linters and the release check, that is about 550, or 17 minutes of 32 c
 - **The Java tests keep five JVMs.** They are not the longest stage, and more load would only risk tests on real clocks.
 - **Mutants that name a class and fall within 6 s keep the class.** It gives them more than one chance.
 
+## Whole runs
+
+| Commit | Time on 32 cores | Core-minutes | Memory at its peak |
+|---|---|---|---|
+| `81d68029` | 19 min 34 s | 527 | |
+| `9ee0a0ce` | 30 min 27 s | About 860 | 98 of 125 GB |
+
 ## What was tried and dropped
 
 - **Cheaper idle turns.** In a profile of 48 seeds, the replicas' own turns took 57% of the worlds' time. All of the simulator's own code took 14.5%, and no class of it over 2%. Leaving turns out would change what is tested, so nothing was changed.

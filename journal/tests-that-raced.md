@@ -21,15 +21,30 @@ Run the test many times on three cores, beside a busy loop for each. To widen ra
 - **The acceptor was late** in the pipeline test. It runs on the subscribers' thread, which the test believed it held.
 - **A slow gateway** gave `not_ready`. It keeps the home's last age, so 8 s of delay changed nothing. Nor did 6 s in the replica alone, since the home still answered for its revocations.
 
-## What still depends on speed
+## `StalledReadersTest`
 
-`StalledReadersTest` needs the spill file's thread to run twice a second, or the server takes the disk for hung. It failed once at idle priority.
+It failed once at idle priority. Six busy loops a core did not make its two slowest cases fail, nor did stopping the whole JVM for 0.6 s in every 1.3 s. A sleep of 0.7 s in every eighth write of the spill file did, and showed three causes in turn. A fourth was found by reading.
+
+| What depended on the scheduler | Now |
+|---|---|
+| After 500 ms the server takes the disk for hung, as it should, and closes readers | The port's tests give the spill file a clock that stands still. `SpillFileTest` checks the 500 ms on a clock that it sets |
+| A reader that waits for the disk counts as a laggard, but has begun no frame. So the expiry could bring it a reset and no event | That case first waits until every reader has 10,000 bytes unread |
+| With a disk that fails, a reader could be closed while others were still being stalled. The wait for 12 laggards then never ended | It waits until every open connection is a laggard. With the sleeps, 11 and 7 were left |
+| A small frame had to arrive before a slow disk had done 25 writes, which is 2.5 s | The disk finishes no write until it has arrived. The case fails if large frames do not wait |
+
+All 14 cases passed beside four busy loops a core. The slowest took 21 s of its 60.
+
+## `SickReplicaTest`
+
+It failed once with three clusters on three cores. A replica is starved only if its host withholds 2.5 times as much as its neighbours' do, so none can be while they lose 40%. Beside four busy loops a core, the stopped replica was not sick within 90 s. That verdict is right, and `SlowHostTest` requires it.
+
+The test now starts its replicas under `nice -n -20`, and its steps, limits and assertions are the same. Both cases passed in four runs, beside 0, 4, 4 and 6 loops a core. The stopped leader's took 8 to 14 s.
+
+That needs root, and does nothing against a hypervisor or another scheduling group. Skipping the test when the neighbours are starved was rejected, since a bug that made all replicas look starved would then pass. The case of three crashes must still ask for the status within the 8 s of probation.
 
 ## A judge's gap
 
 `Crossings` counted a piece as a region's first copy though it reached a replica that was barred from its home. A `settings` seed barred a region for two seconds while its lane was empty, and the later fetch passed for a second copy. Such a piece now counts as lost.
-
-`SickReplicaTest` needs the stopped replica's neighbours to have processors. It failed once with three clusters on three cores.
 
 ## A gateway that never connects
 
