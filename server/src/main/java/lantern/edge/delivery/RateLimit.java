@@ -124,7 +124,9 @@ final class RateLimit {
 
   private void endCleanRound(double carried, boolean hasHeldBack) {
     safeRate = Math.max(safeRate, carried);
-    if (hasHeldBack && !hasCut) limit *= 1 + rise;
+    // Stalls cut the limit as a full network does, so only what was lately safe tells them apart.
+    boolean hasRoom = SAFE_MARGIN * carried < safeRate;
+    if (hasHeldBack && !hasCut) limit *= 1 + (hasRoom ? RISE_MAX : rise);
     rise = Math.min(RISE_MAX, rise * RISE_GROWTH);
     roundsUnneeded = hasHeldBack ? 0 : roundsUnneeded + 1;
     if (roundsUnneeded >= ROUNDS_UNNEEDED) limit = NONE;

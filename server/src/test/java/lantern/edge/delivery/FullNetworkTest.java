@@ -167,6 +167,31 @@ class FullNetworkTest {
   }
 
   @Test
+  void aHostThatStallsAgainAndAgainCatchesUpInBetween() {
+    capacity = 3 * CAPACITY;
+    var crowd = crowd(HOT, 100);
+    play(5, HOT);
+    stall(40);
+    for (int i = 0; i < 20; i++) {
+      play(2 + i % 2, HOT);
+      if (i >= 3) assertEquals(0, mostLacking(crowd), "after stall " + i);
+      stall(5 + i % 8);
+    }
+  }
+
+  @Test
+  void aNetworkThatShrinksIsLearntInHalfAMinute() {
+    capacity = 3 * CAPACITY;
+    crowd(HOT, 150);
+    play(10, HOT);
+    capacity = CAPACITY;
+    play(30, HOT);
+    packets = lostPackets = 0;
+    play(30, HOT);
+    assertTrue(lostPackets < packets / 100, lostPackets + " of " + packets);
+  }
+
+  @Test
   void lossesOnTheClientsOwnLinksCostThemUnderASecondOnce() {
     capacity = 100 * CAPACITY;
     var crowd = crowd(HOT, 150);
@@ -226,6 +251,13 @@ class FullNetworkTest {
               scene.topics.publish(topic, new byte[PACKET_BYTES]);
               scene.passInNaps(1000 / EVENTS_A_SECOND);
             });
+  }
+
+  private void stall(int events) {
+    double usual = capacity;
+    capacity = usual / 10;
+    playEvents(events, HOT);
+    capacity = usual;
   }
 
   private long mostLacking(List<Scene.Reader> readers) {
