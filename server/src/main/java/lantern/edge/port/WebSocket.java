@@ -73,8 +73,11 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   private static final int FINAL_DEFLATED_TEXT = FINAL_TEXT | DEFLATED_RSV << 4;
   private static final int STORED_BLOCK_HEAD_BYTES = 5;
 
-  /** More than an ordinary request has. One read can bring a thousand that inflate to as much. */
-  private static final int COSTLY_MESSAGE_BYTES = 2048;
+  /**
+   * One read can bring a thousand messages that each inflate to the limit. But a returning viewer's
+   * token, seals and subscriptions must fit, since a pause costs more than inflating them does.
+   */
+  private static final int INFLATING_TURN_BYTES = 16 * 1024;
 
   /** RFC 6455, section 4.2.2: a refused handshake must say which version would do. */
   static final HttpReply BAD_HANDSHAKE =
@@ -98,6 +101,9 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   /** Of the requests read since none was waiting. */
   private int waitingBytes;
+
+  /** Of its compressed messages since it last gave others a turn, counting both forms. */
+  private int inflatingBytes;
 
   /** The latest ping's payload, while the wire is too full for its pong. */
   private byte @Nullable [] unansweredPing;
@@ -373,7 +379,10 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
       return;
     }
     readMessage(text, session);
-    if (message.length + text.length > COSTLY_MESSAGE_BYTES) shard.awaitTurn(wire.valve);
+    inflatingBytes += message.length + text.length;
+    if (inflatingBytes <= INFLATING_TURN_BYTES) return;
+    inflatingBytes = 0;
+    shard.awaitTurn(wire.valve);
   }
 
   private void readMessage(byte[] text, Session session) {
