@@ -154,6 +154,27 @@ class CompressionTest {
     for (int i = 0; i < 300; i++) socket.expectFrame("'lisbon/" + i + "'");
   }
 
+  /** An answer is written between turns, so one that was owed in the closing turn is never sent. */
+  @Test
+  void aReturningViewersRequestsAreReadInOneTurn() throws IOException {
+    sendPaddedThenBinary(8000, 6500).expectClose(1003);
+  }
+
+  @Test
+  void manySmallMessagesGiveOthersATurnToo() throws IOException {
+    int[] paddings = new int[12];
+    Arrays.fill(paddings, 1500);
+    sendPaddedThenBinary(paddings).expectFrame("authed");
+  }
+
+  private Caller sendPaddedThenBinary(int... paddings) throws IOException {
+    var all = new ByteArrayOutputStream();
+    for (int padding : paddings)
+      all.writeBytes(Caller.masked(DEFLATED_TEXT, deflate(AUTH + " ".repeat(padding))));
+    all.writeBytes(Caller.masked(0x82, new byte[0]));
+    return port.webSocket(OFFER).write(all.toByteArray());
+  }
+
   @Test
   void reservedBitsMeanNothingElse() throws IOException {
     byte[] auth = deflate(AUTH);
