@@ -162,7 +162,7 @@ class CompressionTest {
 
   @Test
   void manySmallMessagesGiveOthersATurnToo() throws IOException {
-    int[] paddings = new int[12];
+    int[] paddings = new int[200];
     Arrays.fill(paddings, 1500);
     sendPaddedThenBinary(paddings).expectFrame("authed");
   }

@@ -22,6 +22,10 @@ public final class Offers {
   private static final String ACCEPTED_LINE = ACCEPTED + "\r\n";
   private static final String FULL_WINDOW_LINE = ACCEPTED + "; server_max_window_bits=15\r\n";
 
+  /** What browsers send. A storm brings these by the thousand, so they are not parsed. */
+  private static final Set<String> USUAL_OFFERS =
+      Set.of(EXTENSION, EXTENSION + "; client_max_window_bits");
+
   private static final Set<String> WINDOW_BITS =
       Set.of("8", "9", "10", "11", "12", "13", "14", "15");
 
@@ -32,6 +36,8 @@ public final class Offers {
 
   /** The header line that accepts the first offer which can be met. Empty if none can. */
   public static String answerToDeflate(HttpRequest handshake) {
+    if (USUAL_OFFERS.contains(handshake.headers().get(SEC_WEBSOCKET_EXTENSIONS, "")))
+      return ACCEPTED_LINE;
     for (String offer : listOf(handshake, SEC_WEBSOCKET_EXTENSIONS)) {
       String answer = answerTo(offer.split(";", -1));
       if (!answer.isEmpty()) return answer;
