@@ -201,3 +201,49 @@ A first run of that seed does not count. The machine lacked `xfs_io`, so parts o
 **The 1,802, 258 and 125 are not traced, but have a likely cause.** A puller that stands still for 0.4 s is replaced, and [both replicas then counted the same events](bugs/paused-puller-admits-twice.md). That is fixed, so `enters-once` no longer excuses a takeover. The second copy itself still crosses, and `no-second-copy` will report it whenever a host stalls that long.
 
 The part `crowd` was started twice with seed 70110, on 32 cores with a load average of 120 to 150. Its replicas were seen to lose up to 70% of their time. Both times its publishers' process grew to gigabytes in the calm storms, and the run was stopped before that scene's census. Before any fault, each run logged 16 takeovers from replicas that had gone silent, which fits that cause. It must be repeated on a quiet machine.
+
+## Before 0.8.0
+
+Seed 110127 ran on 9ee0a0ce, on 16 cores of a machine whose other 16 ran other tests. It took 23.5 minutes, two of them for judging. The cores were 92 to 96% busy in the first two rounds, and builds and scenarios shared them at times. Replicas' threads waited for a core for up to 84% of the time, so the times say little.
+
+Of 59 checks, 45 held, 6 broke and 8 were unsure. It made 649 faults, clock jumps aside. It checked 1,354,651 acknowledged events and 7,221,642 deliveries to 10,499 subscribers, and found none lost, repeated or out of order.
+
+| Part | Seconds | Did not hold |
+|---|---|---|
+| `faults` | 353 | `not-dropped`; unsure of `available` |
+| `expiry` | 201 | `not-dropped` |
+| `upkeep` | 394 | `refused-at-once`; unsure of `status-beat` |
+| `restore` | 125 | `restored-epoch` |
+| `people` | 114 | |
+| `links` | 213 | |
+| `gateways` | 261 | Unsure of `refused-at-once` |
+| `idle` | 68 | |
+| `pressure` | 136 | |
+| `pressure-tls` | 326 | `not-dropped`, `undisturbed`, `staging`; unsure of `answered` |
+| `repair` | 225 | |
+| `crowd` | 426 | Unsure of `answered`, `available`, `lag-told`, `status-beat`, `not-held-back` and `storm-ends` |
+| `trees` | 393 | `no-second-copy`; unsure of `available`, `reached`, `backlog-ends` and `not-held-back` |
+| `values` | 80 | |
+| `spill` | 67 | |
+| `columns` | 152 | |
+
+| `BROKEN` | Cases | Cause | Now |
+|---|---|---|---|
+| `restored-epoch` | 31 of 138,611 | [A sound replica became ready 0.8 s before its home recovered](bugs/starting-replica-serves-an-ending-epoch.md) | Fixed where it has heard the copies |
+| `refused-at-once` | 8 of 5,462, and 11 unsure | A follower believed in a deposed leader. See below | Fixed |
+| `not-dropped` | 33 of 64,031 | Each was on a replica whose disk was full, from 0.3 s after it filled. The two slow readers among them noticed seconds later | `full-disk-drops-readers` |
+| | 6 | Stalled readers were closed as 1,000 woke. See below | The likely cause is fixed |
+| `no-second-copy` | 1 of 160: 26 events, 74,032 bytes | Sydney logged one link as silent in that scene. Its sender was a region of one, which then waited for a core 70% of the time | `stalled-region-looks-cut` |
+| `undisturbed` | 3 of 156,297 | Other projects' publishes got 429 after 0.15 s, 5 s into a flood | `known-overload`. Not traced |
+| | 1 | An event stream was closed before its first frame, amid 4,000 half-sent ClientHellos | Probably a storm's surplus, which is turned away unread under TLS. The record cannot show that |
+| `staging` | 1 of 234 | 1,890 sockets finished a TLS handshake in 15 s, and the scene needs 2,001 | Too few free cores |
+
+**`refused-at-once`.** Two replicas held publishes for up to 3.3 s after the majority had died, though they said `cut_off` from 2 s on. They had been removed as voters, which was a false lead: a scenario of that passed. So was the door, which waits only 0.7 s. A build that printed each lane's next hop showed them sending to the last voter after it had stepped down. On a busy host a leader steps down 1 s later, and a follower gives it up 1 s later again. The deposed leader handed each publish back, and it was sent there again until its deadline. A publish that comes back is now refused if its home has been given up. `LostMajorityTest` failed on 8 seeds of 8 before that. The two refusals of seed 70110 look the same.
+
+**The six readers.** Each was closed inside a large event, within 4 s of the waking, and the replica logged no trouble with its disk. One path closes a reader with no log line: its frame found the spill file's queue full. Large frames wait for that queue unless the disk has finished no write for 500 ms. But one thread does the reads too, and 1,000 waking readers each queue one, so a busy disk looked hung. A read now counts as progress. This was found by reading, and `SpillFileTest` shows the mechanism. No run has shown that it was this one's cause.
+
+**Full disks.** The contract lets a replica that cannot keep up with its neighbours send viewers away, and `not-dropped` allows no close. No replacement was found that is as strict: any would pass records that this one fails, and would also have to excuse a slow reader's 1006. So the check stays, and the audit cannot pass while a full replica cannot serve viewers from a neighbour's log.
+
+**Seed 70110's second copies did not come back.** In `crowd` no event was admitted twice and no byte came twice, among 997,562 relayed events, through storms, cuts and loss. That fits the earlier guess, and does not prove it.
+
+**Also seen.** After a loss of power, a replica warns that it cannot read the file of departed gateways, which was empty. Under TLS, each socket that is closed with an unread page makes Netty log a warning.
