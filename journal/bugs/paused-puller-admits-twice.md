@@ -25,7 +25,14 @@
 | A restored home sent its old entries again: 340 admitted of 221 | Nothing is admitted that a copy in the region is known to have had |
 | The entry that comes with a snapshot was always admitted | It is counted as any other |
 
-120 seeds of `columns` then passed, and 88 of 90 of `faults`. Seeds 8460007 and 8460051 were not traced, so CI's worlds do not have this judge. One of 108 scripted runs counted 77 repeated bytes too few: a neighbour's copy overtook a piece when nobody was left to ask. Also asking the last neighbour that had claimed the duty did not help, and was taken out.
+120 seeds of `columns` then passed, and 88 of 90 of `faults`. Seeds 8460007 and 8460051 failed, so CI's worlds do not have this judge. One of 108 scripted runs counted 77 repeated bytes too few: a neighbour's copy overtook a piece when nobody was left to ask. Also asking the last neighbour that had claimed the duty did not help, and was taken out.
+
+**Those two seeds** were traced later, on 63c87e19, since later builds draw other worlds. Neither is a long split. Only the counters are wrong. 60 new seeds from 9100000 passed with the judge.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 8460051 | The home was restored twice, so the log that it sent again spanned two earlier epochs. A replica remembered its region's furthest copy in one epoch only, and took both for new. A scenario admitted 617 events of 418 | It remembers one for each of 16 epochs. The seed still fails, on the oldest epoch's entries alone: a replica knows only the epochs that it has seen since it started |
+| 8460007 | Two replicas replaced one puller while apart. On meeting, each stopped asking the other, which it does once that claims no duty and is not ahead. Both then stored an entry that was on its way, asked only the third replica, and admitted it | Not fixed. It would have to go on asking a puller that has resigned, for as long as that one's pieces may arrive |
 
 **What cannot be exact.** While a former puller is silent, its successor must stop counting or risk counting twice. Paying the excess back from later events would not do, since the duty usually returns to the other replica. That is `long-split-admits-twice`.
 

@@ -107,20 +107,19 @@ class CountersTest {
   @Test
   void whileARestoredHomesEventsAreFetchedAgain() {
     start(3);
-    var home = world.machines.getFirst();
-    world.author.start(ofMillis(20).toNanos());
-    world.runFor(ofSeconds(3));
-    var backup = home.snapshot();
-    world.runFor(ofSeconds(3)).author.stop();
-    world.runFor(ofSeconds(3));
-    long stored = stored();
-
-    world.judge.excuseLoss(home.region);
-    home.restore(backup).start();
-    world.runFor(ofSeconds(15));
+    long stored = storeMoreAndRestoreTheHome();
 
     assertTrue(sum(Totals::eventsReceived) > stored, "some crossed twice");
     assertEquals(stored, sum(Totals::eventsAdmitted));
+  }
+
+  @Test
+  void whileTheyAreFetchedAgainAfterASecondRestore() {
+    start(3);
+    long lost = storeMoreAndRestoreTheHome() - stored();
+    long stored = storeMoreAndRestoreTheHome();
+
+    assertEquals(lost + stored, sum(Totals::eventsAdmitted));
   }
 
   @Test
@@ -143,6 +142,22 @@ class CountersTest {
     world.isolate(List.of(puller()));
 
     assertNewEventsAreAdmittedWithin(62);
+  }
+
+  /** Returns how many events the home had before it went back. */
+  private long storeMoreAndRestoreTheHome() {
+    var home = world.machines.getFirst();
+    world.author.start(ofMillis(20).toNanos());
+    world.runFor(ofSeconds(3));
+    var backup = home.snapshot();
+    world.runFor(ofSeconds(3)).author.stop();
+    world.runFor(ofSeconds(3));
+    long stored = stored();
+
+    world.judge.excuseLoss(home.region);
+    home.restore(backup).start();
+    world.runFor(ofSeconds(15));
+    return stored;
   }
 
   private void assertNewEventsAreAdmittedWithin(int seconds) {

@@ -5,13 +5,16 @@ import static lantern.replication.relay.pull.OtherPullers.PATIENCE_NANOS;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
+import lantern.base.topic.Epoch;
 import lantern.replication.relay.copy.CopyReceiver;
 import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.Ranges;
@@ -33,6 +36,7 @@ import lantern.replication.relay.state.RelayCounters;
  */
 public final class Admissions implements CopyReceiver.Tally {
   private static final int MAX_UNCOUNTED = 16_384;
+  private static final int MAX_EPOCHS = 16;
 
   /**
    * An entry that has yet to be counted.
@@ -57,9 +61,10 @@ public final class Admissions implements CopyReceiver.Tally {
   private final Ranges inherited = new Ranges();
 
   /**
-   * The furthest copy that it has seen in its region. A restored home sends those entries again.
+   * The end of the furthest copy that it has seen in its region, in each of the latest epochs. A
+   * restored home sends those entries again.
    */
-  private LogId regionHad = Entry.NONE.logId();
+  private final SequencedMap<Epoch, Long> regionHad = new LinkedHashMap<>();
 
   private long tickedAtNanos;
 
@@ -91,8 +96,7 @@ public final class Admissions implements CopyReceiver.Tally {
   @Override
   public void stored(Entry entry, long nowNanos) {
     var awaited = others.whoMayHavePulled(nowNanos);
-    boolean isNew =
-        !entry.epoch().equals(regionHad.epoch()) || entry.position() > regionHad.position();
+    boolean isNew = isPastTheRegion(entry.logId());
     if (isNew && awaited.isEmpty()) {
       admit(entry.position(), entry.eventCount());
       return;
@@ -136,15 +140,17 @@ public final class Admissions implements CopyReceiver.Tally {
   }
 
   private void noteFurthestCopy(List<Peer> peers) {
-    var own = localLane.lane().committed().logId();
-    if (own.position() > 0 && !own.epoch().equals(regionHad.epoch())) regionHad = own;
-    noteCopy(own);
+    noteCopy(localLane.lane().committed().logId());
     for (var peer : peers) noteCopy(peer.status().mark());
   }
 
   private void noteCopy(LogId mark) {
-    boolean isComparable = regionHad.position() == 0 || mark.epoch().equals(regionHad.epoch());
-    if (isComparable && mark.position() > regionHad.position()) regionHad = mark;
+    if (isPastTheRegion(mark)) regionHad.putLast(mark.epoch(), mark.position());
+    if (regionHad.size() > MAX_EPOCHS) regionHad.pollFirstEntry();
+  }
+
+  private boolean isPastTheRegion(LogId id) {
+    return id.position() > regionHad.getOrDefault(id.epoch(), 0L);
   }
 
   /**
