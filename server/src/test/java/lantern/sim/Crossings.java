@@ -27,8 +27,8 @@ import lantern.replication.relay.Inspection.Slice;
  * that really lay among the others.
  *
  * <p>A removed region may run on. What it sends to a replica that has removed it is no copy, since
- * that replica no longer listens to it. What reaches a replica that is barred from the home is
- * lost, since it may not be stored.
+ * that replica no longer listens to it. What reaches a replica that is barred from the home may not
+ * be stored, so it may come again once the bar is lifted.
  */
 final class Crossings {
   private static final long REORDER_NANOS = MILLISECONDS.toNanos(15);
@@ -133,9 +133,9 @@ final class Crossings {
         slice -> {
           if (!process.topology.has(from.region)) return;
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
-          requireOneCopy(copy);
           var home = lanes.get(slice.laneKey()).home();
           if (!process.topology.residency().allows(to.region, home)) copy.fate = new Barred();
+          requireOneCopy(copy);
           if (process.hasEnded() || !keeps(process, copy)) return;
           var log = process.lane(lanes.get(slice.laneKey())).log();
           copy.storedThrough = log.committedThrough();
@@ -219,7 +219,7 @@ final class Crossings {
     boolean isFirstExcused =
         switch (first.fate) {
           case InFlight _ -> wasOnSilentPath(first);
-          case Barred _ -> true;
+          case Barred _ -> !(second.fate instanceof Barred);
           case Held held -> held.cameInSilence;
         };
     return first.wasLost

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.base.seal.Seal;
@@ -212,6 +213,19 @@ public final class Viewer implements Outlet {
     return !stalled;
   }
 
+  /** A gateway's file may give the id that it uses to a new machine, so this goes by its links. */
+  private boolean isServedByAnOldMachineOf(Region home) {
+    if (!process.host.region.equals(home)) return false;
+    if (!(process.host instanceof GatewayHost gateway)) return isOld(process.host);
+    var used = gateway.report().replica();
+    return process.ends.stream()
+        .anyMatch(it -> isOld(it.remote) && used.equals(Optional.of(it.remote.id)));
+  }
+
+  private static boolean isOld(Host host) {
+    return host instanceof Machine machine && machine.isOld;
+  }
+
   private void requireQuiet(Topic topic, Cursor head, Epoch since) {
     if (since.equals(Epoch.NONE) || world.judge.historyIsLost) return;
     Judge.require(
@@ -288,7 +302,8 @@ public final class Viewer implements Outlet {
         boolean hasMovedBack =
             valued.add(latest.topic())
                 && held != null
-                && judge.isOfOlderMachines(latest.at().epoch(), held.epoch());
+                && judge.isOfOlderMachines(latest.at().epoch(), held.epoch())
+                && isServedByAnOldMachineOf(latest.topic().home());
         ValueJudge.check(judge, hasMovedBack ? null : held, latest);
         world.count(latest instanceof Frame.Value ? "values delivered" : "values missing");
       }
