@@ -10,13 +10,14 @@
 
 **A wrong step.** The first version left out "holds a lane". A region whose logs had all been deleted then forgot, where the earlier fix had it remember.
 
-The server also writes the file before it binds its ports. Opening the disk removes the signs of a copy, so a start that then failed would have left a drill's file to be believed.
+Opening the disk removes the signs of a copy, so the file must record them first. Writing it just after the disk had opened was not enough. A model that tested on real processes killed a restored backup of a replaced home 50 ms after its mark went. Every later start was fenced, and the home stayed down until it was marked again. The disk now calls back before it removes the signs.
 
 **Rejected.** Tying the file to the lane's incarnation, which is drawn afresh when a folder becomes suspect. A reboot draws it afresh too, so a power cut would still forget.
 
 **Left.**
 
 - The restore itself still drops the record, since the backup may be a drill's. So does damage that makes a lane suspect while its replica is down. Any peer that knows, or the new home, gives it back. If every other region is restored while the new home is down, nothing fences the old machines until that returns. [The guide](../../docs/guides/lost-home.md#what-is-not-promised) says so.
-- A drill's folder is believed if it was still suspect in the drill, and then comes back by blocks with no mark, or its first process is killed between opening the disk and writing the file. Drills' folders are outside the fault model.
+- A drill's folder is believed if it was still suspect in the drill, and then comes back by blocks with no mark. Drills' folders are outside the fault model.
+- If that first write fails, and the process ends before a later one works, the folder must be marked again.
 
-**Tests.** In `ReplacedHomeTest`: `soDoesARestoredOneThatHasYetToRecover`, `alsoThroughAPowerCut`, `soDoesOneThatHasJustLostItsLogs` and `norDoesOneThatWentBackByBlocks`, with four mutants. No test makes a start fail after the disk has opened.
+**Tests.** In `ReplacedHomeTest`: `soDoesARestoredOneThatHasYetToRecover`, `alsoThroughAPowerCut`, `soDoesOneThatHasJustLostItsLogs`, `norDoesOneThatWentBackByBlocks` and `evenIfItsFirstProcessIsKilledAsItStarts`, with five mutants.

@@ -154,6 +154,10 @@ public final class Machine extends Host {
     return this;
   }
 
+  void noteCopy() {
+    fenceOnDisk = fenceOnDisk.ofACopy();
+  }
+
   /** Peers see their connections close. The disk can prove that it is current. */
   public Machine kill() {
     if (process == null) return this;

@@ -70,7 +70,7 @@ public final class IndexBench {
     REGIONS.forEach(name -> replicas.put(new Region(name), List.of(new ReplicaId(name))));
     topology = new Topology(replicas, Topology.LANES_PER_HOME);
     long startNanos = System.nanoTime();
-    disk = Disk.open(folder, "", new ReplicaId("a"), topology, () -> {});
+    disk = Disk.open(folder, "", new ReplicaId("a"), topology, () -> {}, () -> {});
     indexes =
         Indexes.open(
             disk,

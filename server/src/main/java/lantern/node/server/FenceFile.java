@@ -105,6 +105,11 @@ final class FenceFile {
     return written;
   }
 
+  /** If this process ends early, nothing else will tell the next that the folder was a copy. */
+  void noteCopy() {
+    save(read().ofACopy());
+  }
+
   /**
    * Returns what is now on disk, and may wait for it. After a failure the next call tries again.
    */

@@ -114,17 +114,19 @@ public final class Fence implements Endpoint {
    * Takes what an earlier process kept. Call it before the first turn. A copied folder may be from
    * a drill in which a home was replaced, so the only end that it recalls is its own. A folder
    * stays suspect until its home forms or recovers, but it forgets only once: whatever it has
-   * written since, it has learnt in this cluster. One with no home lane has only lost its logs.
+   * written since, it has learnt in this cluster. One that is no copy, and has no home lane, has
+   * only lost its logs.
    *
-   * @param isCopy the folder was opened empty, copied or marked
+   * @param isCopy the folder was opened empty, copied or marked, which a full disk may have failed
+   *     to record
    */
   public void recall(FenceMemory stored, boolean isCopy, long nowNanos) {
     own = logs.own(nowNanos);
     kept = stored;
-    boolean isNewlySuspect = own.isSuspect() && !stored.footing().isSuspect();
-    boolean mayBeADrills = isCopy || (isNewlySuspect && own.tenure().id() != 0);
-    memory = mayBeADrills ? stored.tellingOnlyOf(own.tenure().id()) : stored;
-    if (isCopy) memory = memory.with(stored.footing().withCopy(true));
+    var found = isCopy ? stored.ofACopy() : stored;
+    boolean isNewlySuspect = own.isSuspect() && !found.footing().isSuspect();
+    boolean mayBeADrills = isNewlySuspect && (found.footing().isCopy() || own.tenure().id() != 0);
+    memory = mayBeADrills ? found.tellingOnlyOf(own.tenure().id()) : found;
     judgeOwn(nowNanos);
   }
 

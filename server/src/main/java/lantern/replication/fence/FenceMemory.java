@@ -149,6 +149,11 @@ public record FenceMemory(
         .toList();
   }
 
+  /** For a folder that has just been found empty, copied or marked. */
+  public FenceMemory ofACopy() {
+    return with(footing.withCopy(true).withSuspect(false));
+  }
+
   FenceMemory with(Footing next) {
     return next.equals(footing) ? this : new FenceMemory(replaced, heirs, found, places, next);
   }

@@ -38,6 +38,17 @@ class FenceFileTest {
   }
 
   @Test
+  void aCopyIsNotedAndTheRestIsKept() {
+    new FenceFile(folder.resolve("fence")).save(MEMORY);
+
+    new FenceFile(folder.resolve("fence")).noteCopy();
+
+    var read = new FenceFile(folder.resolve("fence")).read();
+    assertEquals(new Footing(-7, true, false), read.footing());
+    assertEquals(MEMORY.replaced(), read.replaced());
+  }
+
+  @Test
   void whatCannotBeWrittenIsNotSaidToBeOnDiskAndIsTriedAgain() throws IOException {
     var file = new FenceFile(folder.resolve("missing/fence"));
 

@@ -64,7 +64,8 @@ class FormerConfigTest {
 
   @Test
   void norDoesAMissingOne() throws Exception {
-    try (var disk = Disk.open(data, "boards", new ReplicaId("e1"), file.topology(), () -> {})) {
+    try (var disk =
+        Disk.open(data, "boards", new ReplicaId("e1"), file.topology(), () -> {}, () -> {})) {
       disk.floor().raiseFloor(FeatureLevel.NEWEST);
       while (disk.floor().floor().isBelow(FeatureLevel.NEWEST)) Thread.sleep(5);
     }
@@ -107,7 +108,7 @@ class FormerConfigTest {
   private void runWithALongerRetention() throws IOException {
     var yaml = data.resolveSibling("lantern.yaml");
     var earlier = Config.load(Files.writeString(yaml, Files.readString(yaml).replace("5s", "1h")));
-    Disk.open(data, "boards", new ReplicaId("e1"), file.topology(), () -> {}).close();
+    Disk.open(data, "boards", new ReplicaId("e1"), file.topology(), () -> {}, () -> {}).close();
     Files.createDirectories(data.resolve("index"));
     new InForceFile(data).save(ConfigRecord.known(earlier));
     Files.setLastModifiedTime(record, FileTime.fromMillis(0));

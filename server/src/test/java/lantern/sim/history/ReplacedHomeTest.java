@@ -983,6 +983,21 @@ class ReplacedHomeTest {
     restoreWhileTheOldMachinesStayFenced(true);
   }
 
+  @Test
+  void evenIfItsFirstProcessIsKilledAsItStarts() {
+    create(3, 1);
+    var kept = store(far.getFirst());
+    var backup = old.getFirst().kill().snapshot();
+    var fresh = loseAndReplace(true).fresh;
+    fresh.forEach(Machine::wipe);
+
+    fresh.getFirst().restore(backup).start().kill();
+    fresh.forEach(Machine::start);
+
+    assertFalse(fresh.getFirst().process.disk.wasCopy());
+    assertEquals(kept.seq() + 1, store(fresh.getLast()).seq());
+  }
+
   private void restoreWhileTheOldMachinesStayFenced(boolean isOutOfReach) {
     create(3, 1);
     var kept = store(far.getFirst());

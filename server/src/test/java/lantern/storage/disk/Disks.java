@@ -16,7 +16,8 @@ public final class Disks {
   static Disk open(
       Path folder, String cluster, ReplicaId self, Topology topology, Runnable wakeCore)
       throws IOException {
-    return Disk.open(folder, folder.resolve("no system disk"), cluster, self, topology, wakeCore);
+    return Disk.open(
+        folder, folder.resolve("no system disk"), cluster, self, topology, wakeCore, () -> {});
   }
 
   /** Writes the identity that 0.5.0 does: cluster, region, replica, and the other replicas. */

@@ -130,7 +130,7 @@ class RollbackGuardTest {
 
   /** After a restart with no reboot, beside another path's file that was written so much later. */
   private HardState hardStateBeside(byte[] readings, Duration later) throws IOException {
-    try (Disk disk = Disk.open(folder, systemDisk, "", SELF, TOPOLOGY, () -> {})) {
+    try (Disk disk = Disk.open(folder, systemDisk, "", SELF, TOPOLOGY, () -> {}, () -> {})) {
       disk.log(StoreRig.FIRST).store(JOINED);
     }
     Path drill = Files.createDirectories(mounts.resolve("drill"));
@@ -230,7 +230,7 @@ class RollbackGuardTest {
 
   /** From a start to the next reboot. */
   private void run(Consumer<LaneLog> work) throws IOException {
-    try (Disk disk = Disk.open(folder, systemDisk, "", SELF, TOPOLOGY, () -> {})) {
+    try (Disk disk = Disk.open(folder, systemDisk, "", SELF, TOPOLOGY, () -> {}, () -> {})) {
       work.accept(disk.log(StoreRig.FIRST));
     } finally {
       Files.deleteIfExists(Marker.path(Disk.MEMORY, folder, SELF));

@@ -30,11 +30,12 @@ public final class SimulatedDisk {
     this.limits = isTiny ? TINY : ROOMY;
   }
 
-  public Disk open(Workers workers, ReplicaId self, Topology topology, Runnable wakeCore)
+  public Disk open(
+      Workers workers, ReplicaId self, Topology topology, Runnable wakeCore, Runnable noteCopy)
       throws IOException {
     var host =
         new Disk.Host(volume, marker, rollbackGuard, workers, new DiskHealth(), limits, random);
-    return new Disk(host, volume::closeFiles, "", self, topology, wakeCore);
+    return new Disk(host, volume::closeFiles, "", self, topology, wakeCore, noteCopy);
   }
 
   /** From its next opening, its files grow as large as a real replica's. */
