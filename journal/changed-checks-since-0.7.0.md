@@ -15,8 +15,8 @@ A test or judge may be eased only where a planned change calls for it. A wrong o
 | `LinkFaultTest.theOnlyLinkLosesOneInTwoHundred` | Each of five seeds under 600 ms. One may now take up to 900 | **Still weaker.** Seeds gave 640 and 778. The limit of 300 for the median and the first seed stays, and 600 for all is a marked test |
 | `BottleneckTest.aHomeShedsCopiesBeforeAPlanCanLand` | Its one seed under 1,000 ms. That is now asked of the median of five, with a ceiling of 1,200 | **Weaker for one run,** which gave 1,034. The limit is kept in the form that the other tests of routing have, and 1,000 for all is a marked test |
 | `SpikeTest.aSpikeOnSlowDisksEndsWithItsCause` | Its one seed meets all three limits. Now five of seven must | **Still weaker.** The limits are the same, but two seeds may miss by any amount. One stored 46% where 80% is asked. A marked test asks it of every seed |
-| `Viewer`, for watchers | That the first value on a new connection is of no earlier epoch, if the home's machines were replaced between the two | **Still weaker.** The contract lets an unfenced old home serve its own clients. The excuse covers any process, another region's too. It should ask that the process be an old machine, or a gateway of one |
-| `RelayJudge` | Each datagram from an old machine counts as a failure of the new machine with its id, which excuses second copies | **Still weaker than its comment,** which says "until it knows of the new home". The code does not ask what the receiver knows. Only worlds with old machines are affected, and 0.7.0 had none |
+| `Viewer`, for watchers | That the first value on a new connection is of no earlier epoch, if the home's machines were replaced between the two | **Narrowed.** The contract lets an unfenced old home serve its own clients. The excuse covered any process. It now needs an old machine of that topic's home, or a gateway of that region which uses one |
+| `RelayJudge` | Each datagram from an old machine counts as a failure of the new machine with its id, which excuses second copies | **Narrowed.** It now counts only until the receiver shuns that machine's tenure. An emptied old machine has none, and keeps the excuse. Only worlds with old machines are affected, and 0.7.0 had none |
 | `StrayTest.norIfItIsStillRunning` | That the epoch is kept whoever leads. The sound replica is now made a follower | **Still weaker.** If it leads, a new test asks only that numbering goes on, and the viewers get a reset. By its author's runs, 0.7.0 failed the old test at 3 of 12 seeds. No marked test asks for the old outcome |
 | `RebuiltLevelTest` | The marked test that a home rebuilt alone has its former level was dropped with its row. Such a home is at level 3 of 4 (run) | The row's four symptoms are gone, and a test says so. Level 3 takes undated tokens, so **a test was added:** this home takes none in 120 s |
 
@@ -93,7 +93,7 @@ Another model, which wrote none of them, read the later changes, and parts of 7f
 
 | Change | Verdict |
 |---|---|
-| `RelayJudge`, `old-machine-displaces-a-link` | It was weaker: for 500 ms after any datagram from an old machine, `Crossings` saw none from the new one. **The excuse is gone,** since [the bug is fixed](bugs/old-machine-displaces-a-link.md), with scripted tests and two mutants. The other excuse for old machines, in the first table, remains |
+| `RelayJudge`, `old-machine-displaces-a-link` | It was weaker: for 500 ms after any datagram from an old machine, `Crossings` saw none from the new one. **The excuse is gone,** since [the bug is fixed](bugs/old-machine-displaces-a-link.md), with scripted tests and two mutants. The other excuse for old machines is in the first table |
 | `ReplacedHomeTest`, the rollback of a file | **Weaker in one of four cases.** With other ids, what follows putting the file right is now only in a marked test. So CI no longer asks that the fence holds then |
 | `TabVersionsTest` | Stricter: a marked test is now a plain one. Its comment still says 10 s |
 | The three tests for mutants, in `FormationTest`, `StrayTest` and `RestoreTest` | As strict. The mutations are the same, the former tests stay, and each new one asserts an outcome that a client sees |
@@ -171,7 +171,7 @@ A fourth model, which wrote none of them, read the changes to tests, judges, mod
 
 | Check or promise | What it no longer asks |
 |---|---|
-| `Crossings` | That a piece crosses once to a replica which is barred from its home. Any number of copies to that replica now pass, for which a like change was [refused above](#further-excuses-that-were-proposed). Only a copy that comes after the bar is lifted needs the excuse |
+| `Crossings` | That a piece crosses once to a replica which is barred from its home. Any number of copies to that replica passed, for which a like change was [refused above](#further-excuses-that-were-proposed). **Since narrowed:** the second copy must reach a replica that is not barred |
 | `UntoldSocketsTest`, both tests | That the lobby copes by itself. The limits are the same, but the neighbours now say that they have room. A storm on every replica keeps a row, and has no marked test |
 | `BroadcastsTest`, while packets are lost | Exactly four more copies. One to four now pass |
 | The console's demo board | `live` within 3 s. It has 60 s, which still catches the bug, since that was permanent |
@@ -216,3 +216,16 @@ Eight rows went from other sections. Four were fixed, each with a test: the two 
 `slow-disks.test.ts` wanted a 429 within the first 2 s of its spike, which a busy machine could no longer cause. The spike now grows until one comes. A second reader found the recovery, which is what it tests, held to the same bar. It no longer bounds how much is let in before the first refusal. `HostTrafficTest`'s old cases now say that peers lose packets too; that had no second reader.
 
 `Nemesis.emptyRefusedBackups` empties a new machine that rightly refuses an old one's damaged backup, once the faults have ended. `files` seed 45 needed it. A second reader found that it does what the refusal tells an operator to do, and changes no judge.
+
+## Three excuses narrowed
+
+The excuses of `Crossings` for a barred replica, and of `RelayJudge` and `Viewer` for old machines, now cover only what their rows above say. None of the three then objected to any of these worlds:
+
+| Worlds | Result |
+|---|---|
+| CI's 30 seeds of `settings`, and its 401 of `faults`, `columns` and `files` that may replace a home | All passed. They replaced 263 homes |
+| With `-DreplaceHomes=true`: 260 of `faults` from 8820001, 60 of `files` from 8810001, and 40 of `columns` from 8800001 | One failed, on another judge. They replaced 274 homes |
+
+No mutant shows that a narrowed judge catches what the wider one passed, and nobody else has read the change.
+
+**Seed 8800032 of `columns`** broke "no epoch ends without cause" at 3.9 s, before any home was replaced. Lisbon lost its disks and formed again, and one of its two replicas then lost power. Lane 0 started a new epoch because another region held entries that it lacked, and lane 1 followed. `SealJudge` found no cause for the end of lane 1's epoch. That is a reset, and no lost event. It was traced no further.
