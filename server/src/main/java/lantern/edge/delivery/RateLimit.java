@@ -28,6 +28,11 @@ final class RateLimit {
   /** A rate counts as safe up to this many times the highest that lost nothing. */
   private static final double SAFE_MARGIN = 1.2;
 
+  /** Viewers who get under this many times their usual rate are not what filled the network. */
+  private static final double UNUSUAL = 2;
+
+  private static final double USUAL_OVER_SECONDS = 10;
+
   private static final double CUT = 0.85;
 
   /** While losses last, viewers get this share of the limit, so that TCP's backlog can leave. */
@@ -61,6 +66,10 @@ final class RateLimit {
   private double limit = NONE;
   private double rise;
   private double safeRate;
+
+  /** Of viewers' events. It counts a round of losses or waiting as nothing, so those wear it down. */
+  private double usualRate;
+
   private double backgroundLostShare;
   private int roundsUnneeded;
 
@@ -95,7 +104,10 @@ final class RateLimit {
     double carried = round.carriedBytes() / seconds;
     backgroundLostShare *= KEPT_EACH_ROUND;
     safeRate *= KEPT_EACH_ROUND;
-    if (carried < LEAST || !isLossy(round, hasHeldBack)) {
+    boolean isClean = carried < LEAST || !isLossy(round, hasHeldBack);
+    double weight = Math.min(1, seconds / USUAL_OVER_SECONDS);
+    usualRate += weight * ((isClean && !hasHeldBack ? viewersRate : 0) - usualRate);
+    if (isClean) {
       endCleanRound(carried, hasHeldBack);
       return;
     }
@@ -106,8 +118,8 @@ final class RateLimit {
     lastCarried = carried;
     if (!hasCut) {
       boolean isPastSafe = round.bytes() / seconds > SAFE_MARGIN * safeRate;
-      if (hasHeldBack || isPastSafe || lossyRounds >= HICCUP_ROUNDS)
-        cut(viewersRate, round.lostShare());
+      boolean isFull = hasHeldBack || isPastSafe || lossyRounds >= HICCUP_ROUNDS;
+      if (isFull && viewersRate >= UNUSUAL * usualRate) cut(viewersRate, round.lostShare());
     } else {
       if (++roundsSinceCut % (ROUNDS_TO_SETTLE + 1) == 0 && limit > LEAST_SHARE * mostCarried)
         limit = Math.max(LEAST, CUT_AGAIN * limit);

@@ -180,6 +180,31 @@ class FullNetworkTest {
   }
 
   @Test
+  void longSpellsOfLossesAtTheUsualLoadHoldNobodyBack() {
+    capacity = 3 * CAPACITY;
+    var crowd = crowd(HOT, 100);
+    play(30, HOT);
+    for (int i = 0; i < 20; i++) {
+      strayLostShare = 0.4;
+      play(2, HOT);
+      assertEquals(0, mostLacking(crowd), "after spell " + i);
+      strayLostShare = 0;
+      play(4, HOT);
+    }
+  }
+
+  @Test
+  void aHostThatUsuallyFillsMostOfItsNetworkStillMakesRoom() {
+    crowd(HOT, 85);
+    play(30, HOT);
+    crowd(HOT, 30);
+    play(20, HOT);
+    packets = lostPackets = 0;
+    play(30, HOT);
+    assertTrue(lostPackets < packets / 100, lostPackets + " of " + packets);
+  }
+
+  @Test
   void aNetworkThatShrinksIsLearntInHalfAMinute() {
     capacity = 3 * CAPACITY;
     crowd(HOT, 150);
