@@ -137,8 +137,10 @@ export abstract class Node {
   async rejoin(limitMs = PATIENCE_MS): Promise<boolean> {
     this.start();
     this.resume();
-    await eventually(limitMs, async () => !this.#process || (await this.readiness()) === 200);
-    if ((await this.readiness()) !== 200) return false;
+    // One that has just woken may answer 200 before it has noticed how far behind it is.
+    const isReady = async () => (await this.readiness()) === 200;
+    const hasSettled = async () => !this.#process || ((await isReady()) && (await isReady()));
+    if (!(await eventually(limitMs, hasSettled)) || !this.#process) return false;
     if (this.#absence) this.#absence.until = now();
     this.#absence = undefined;
     return true;
