@@ -59,6 +59,67 @@ Then five storms of `first-storm.yaml`, with three replicas side by side, which 
 
 One profile gave inflating and the offer's answer about 2.4% of the port's work, TLS included. We did not find the rest. Some may be the generator's, which must deflate each request. A browser that is granted the extension compresses every request, so the lever that is left is to send fewer, as one `subscribe` for all of a page's topics would.
 
+### A second look at the storm
+
+**Deflate costs a storm 2 to 7%, and not 10 to 22%. That is still over the goal.** Two small changes took little of it away.
+
+Three copies of `first-storm` ran side by side on 32 cores, with ten each, and changed places in each of six rounds. A cell has each round's mean of the seconds until 99.9% were back. A return lasted 7 s, since 5 s cut the slower storms short. No run had a violation.
+
+| Layout | Build | Rounds | Mean |
+|---|---|---|---|
+| One home | dce4476c | 4.22, 3.38, 3.42, 3.33, 2.43, 2.77 | 3.26 |
+| | With both changes, and no offer | 4.14, 3.10, 3.66, 2.98, 2.23, 2.61 | 3.12 |
+| | The same, with the offer | 4.47, 3.18, 3.65, 3.05, 2.54, 2.64 | 3.26 |
+| Four homes, and `steady`'s large events | dce4476c | 4.86, 4.17, 3.99, 3.66, 3.84, 3.21 | 3.95 |
+| | With neither change | 4.89, 4.13, 3.47, 3.76, 3.70, 3.18 | 3.85 |
+| | With turns of 16 KiB | 5.25, 3.96, 3.25, 3.44, 3.58, 3.27 | 3.79 |
+| Five homes of eight lanes, eight topics each, under a profiler | No offer | 5.63, 5.60, 5.59, 3.65, 4.19, 4.34 | 4.83 |
+| | The offer, with neither change | 6.82, 6.04, 5.44, 3.96, 4.25, 5.09 | 5.27 |
+| | The offer, with turns of 16 KiB | 6.01, 5.89, 5.41, 4.49, 4.53, 4.65 | 5.16 |
+
+Other tenants slowed the first rounds of the first two layouts, and the generator called most storms of the very first round spoiled. An earlier set, of nine runs each with returns of 5 s, gave 4.37 s with no offer and 4.46 with it. Many of its storms were cut short, so its 2% is too low if anything.
+
+Then `steady`, in turns, with a shorter warm-up and two storms of half the viewers. The generator called two phases of the control's first run spoiled.
+
+| | dce4476c | With both changes, and the offer |
+|---|---|---|
+| A replica's cores when calm | 0.97, 0.87, 0.86 | 0.87, 0.86, 0.91 |
+| The first storm, s | 5.05, 4.18, 4.36 | 4.29, 4.33, 4.55 |
+| The second | 4.33, 3.23, 3.75 | 4.39, 4.29, 4.19 |
+
+So beside dce4476c, the storms take 0% longer with one home, 4% less with four, and **5% longer in `steady`**. Those builds also differ in over 240 other commits. The new one tends to win the first storm and lose the last, with no offer too: third storms with one home took 2.72 s before, 2.88 with no offer, and 2.99 with it. We did not trace that. [The cheaper compiler](a-cheaper-compiler.md) is a suspect.
+
+**Where it goes.** These are means of six profiles of the third layout, each with 27,500 connections.
+
+| | ms | µs for a connection |
+|---|---|---|
+| All of the port's threads, with no offer; with it | 22,780; 23,190 | |
+| Inflating requests | 427 | 15 |
+| Reading the offer | 53 | 2 |
+| Deflating large events | 53 | 2 |
+| The compiler, with no offer; with it | 14,300; 14,420 | |
+
+- **The share was taken of the wrong whole.** Those 19 µs are 2.3% of the port's work, which includes live deliveries. But a storm's time follows the cost of a return, and reading from clients takes about 400 µs for each connection. Of that they are nearly 5%.
+- **The rest was probably noise.** The second layout's last two rows run the same path, since no message there reaches either limit. Their rounds differ by -9 to +7%, so three rounds cannot tell 3% from 10%.
+- **Even a `subscribe` can need Huffman tables of its own.** With a browser's settings, zlib gave them to 95% of made-up ones with 13-character epochs. Each takes 1.7 µs to inflate, and not 0.6. Building tables is two fifths of all inflating.
+- **The generator was not the limit.** It spends about 60 µs of a return on deflating, its threads were under a third busy, and the offer added 7 to 32 ms to its own delay. It is unchanged.
+
+**What changed.**
+
+- **A turn is 16 KiB of a connection's messages.** Any one message of over 2 KiB, counting both forms, used to pause its connection. Five homes' seals at eight lanes pass that, and so does a token of 1.2 kB. Pausing fell from 32 ms to 5, and the storm by 2%, which is within the noise. Many messages of just under 2 KiB used never to pause, and now do.
+- **The two offers that browsers make are not parsed.** That can save at most the 2 µs above. It was not timed alone.
+
+**Wrong guesses.** That the pause explained `steady`: its homes have two lanes, so their seals are too short. That an `Inflater` or a handler is made for each connection: there is one `Inflater` for a thread, and no handler.
+
+**Not built.**
+
+| Design | Why not |
+|---|---|
+| Decline the offer in a storm | Those viewers would go without compression for as long as they stay, and crowds need it most |
+| Deflate no event in a storm | It could save only the 2 µs above |
+| An inflater in Java | It must build the same tables. We estimate that it would save a third, for a parser of our own on hostile input |
+| All of a page's opening requests in one message | The best lever: one table in place of eight or ten. It changes the protocol and the libraries |
+
 ## The threshold, and the allowance
 
 One deflation by zlib, of the widget's kind of JSON:
