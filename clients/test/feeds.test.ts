@@ -207,10 +207,11 @@ test('a part can only be subscribed to and read, and a switch says what is wrong
     call('publish', { topic: part, reset: true }),
     call(`value?topic=${part}`),
     call('history?topic=lisbon/rules/*/8'),
+    call(`history?topic=${feed}`),
     call('feeds', { feed: 'lisbon/rules/a/*', on: true }),
     call('feeds', { feed: 'lisbon/_lantern/*', on: true }),
   ];
-  deepEqual(await codes(badTopics), Array(6).fill('bad_topic'));
+  deepEqual(await codes(badTopics), Array(7).fill('bad_topic'));
   const badRequests = [{ feed }, { feed, on: 1 }, { feed, on: true, of: 1 }, [], { on: true }];
   deepEqual(
     await codes(badRequests.map((body) => call('feeds', body))),

@@ -103,9 +103,12 @@ record Histories(
       throws Refusal {
     List<Topic> named = query.topics("topic", names);
     if (named.isEmpty()) throw Refusal.badRequest("the URL needs ?topic=");
-    if (named.size() > 1)
-      throw Refusal.badRequest("this reads one topic, or one part of a feed, at a time");
     Topic topic = named.getFirst();
+    if (named.size() > 1) {
+      throw new Refusal(
+          topic.isPart() ? ErrorCode.BAD_TOPIC : ErrorCode.BAD_REQUEST,
+          "this reads one topic, or one part of a feed, at a time");
+    }
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
     exchange.project = topic.project();
     if (isValue && topic.isPart()) throw new Refusal(ErrorCode.BAD_TOPIC, Feed.NO_WATCH);
