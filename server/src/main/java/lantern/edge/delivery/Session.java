@@ -94,6 +94,9 @@ public final class Session extends Bag.Member {
   /** Its next turn also looks for a status or a ping to send. */
   private boolean awaitsReview;
 
+  /** A watch fell far behind while the outlet was blocked, so the next turn begins with that. */
+  private boolean hasLateWatch;
+
   /**
    * False only while it has no request, held answer or page. Most turns and reviews then touch none
    * of the objects that keep those, each of which would be a cache miss.
@@ -218,6 +221,7 @@ public final class Session extends Bag.Member {
   public void resume() {
     if (flow != Flow.BLOCKED) return;
     setFlow(Flow.OPEN);
+    hasLateWatch = awaitsReview && behind > 0 && subscriptions.hasLateWatch(nowNanos());
     askForTurn();
     paging.unpark();
   }
@@ -282,6 +286,7 @@ public final class Session extends Bag.Member {
   /** Returns whether it wants another. */
   boolean takeTurn(long nowNanos) {
     if (!canSend()) return false;
+    if (hasLateWatch) tellOfLateWatch(nowNanos);
     long sentBeforeNanos = lastSentNanos;
     if (hasRequests() && held == null && !awaitsReview && behind == 0) held = new HeldAnswers();
     if (owesRoundTrip) send(Frame.Unsubscribed.ROUND_TRIP);
@@ -327,12 +332,25 @@ public final class Session extends Bag.Member {
   private void endTurn(long nowNanos) {
     boolean hasWritten = lastSentNanos == nowNanos;
     if (!awaitsReview && !(repeatsStatus && news.isRepeatDue(hasWritten, nowNanos))) return;
+    tellNews(hasWritten, nowNanos);
+    if (isPingDue(nowNanos)) send(new Frame.Ping());
+  }
+
+  /** One value ends a watch's backlog, so at the turn's end no lag would be left to tell of. */
+  private void tellOfLateWatch(long nowNanos) {
+    hasLateWatch = false;
+    releaseHeld();
+    tellNews(true, nowNanos);
+    // So that it takes no room from values. If this fills the outlet, the turn's own flush says so.
+    outlet.flush();
+  }
+
+  private void tellNews(boolean hasWritten, long nowNanos) {
     awaitsReview = false;
     if (behind > 0 || !isQuiet(nowNanos)) {
       quietAtChange = NOT_QUIET;
       repeatsStatus = news.tell(behind > 0 ? subscriptions.all() : List.of(), hasWritten, nowNanos);
     }
-    if (isPingDue(nowNanos)) send(new Frame.Ping());
   }
 
   /** It has only live events to send, and perhaps the answer to a round trip. */

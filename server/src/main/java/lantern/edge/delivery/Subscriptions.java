@@ -43,6 +43,13 @@ final class Subscriptions {
     return all().stream().filter(it -> topic.equals(SessionReport.Place.nameOf(it))).toList();
   }
 
+  boolean hasLateWatch(long nowNanos) {
+    for (Subscription subscription : all()) {
+      if (subscription instanceof ValueWatch watch && watch.isLate(nowNanos)) return true;
+    }
+    return false;
+  }
+
   /** See {@link Session#permit}. */
   void permit(Predicate<Topic> topics) {
     permitted = topics;

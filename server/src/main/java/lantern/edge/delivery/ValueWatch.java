@@ -1,6 +1,7 @@
 package lantern.edge.delivery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
@@ -130,6 +131,12 @@ final class ValueWatch extends Subscription {
     if (base != null) base.release();
     base = null;
     if (--feed.watchers == 0) values.forget(feed);
+  }
+
+  /** Whether it has lacked a value for too long to be live. A rest for its pace does not count. */
+  boolean isLate(long nowNanos) {
+    long lagNanos = nowNanos - completeAsOfNanos().orElse(nowNanos);
+    return !isCaughtUp() && lagNanos > MILLISECONDS.toNanos(HomeStanding.LAGGING_AFTER_MILLIS);
   }
 
   boolean wakeIfRested(long nowNanos) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
@@ -65,6 +66,66 @@ final class WatchTest {
 
     assertEquals(List.of("value 1", "LAGGING", "value 50"), watcher.take());
     assertEquals(Scene.numbers(1, 50), subscriber.take());
+  }
+
+  @Test
+  void aWatcherThatTakesSecondsOverEachValueIsLaggingUntilItKeepsUp() {
+    var watcher = slowWatcher(WatchPace.AT_ONCE);
+    assertEquals(List.of("LAGGING", "value 9"), resumeAfterPublishing(watcher, 8));
+    assertEquals(List.of("LAGGING", "value 17"), resumeAfterPublishing(watcher, 8));
+
+    watcher.stallsOnValues = false;
+    watcher.resume();
+    scene.pass(500);
+    assertEquals(List.of("LIVE"), watcher.take());
+  }
+
+  @Test
+  void aWatcherThatIsBlockedForUnderASecondStaysLive() {
+    var watcher = slowWatcher(WatchPace.AT_ONCE);
+    assertEquals(List.of("value 2"), resumeAfterPublishing(watcher, 1));
+    assertEquals(List.of("value 3"), resumeAfterPublishing(watcher, 1));
+  }
+
+  @Test
+  void aWatcherIsNotLateForTheTimeThatItsPaceMakesItWait() {
+    var watcher = slowWatcher(WatchPace.FIVE_SECONDS);
+    assertEquals(List.of("value 12"), resumeAfterPublishing(watcher, 11));
+    assertEquals(List.of("LAGGING", "value 26"), resumeAfterPublishing(watcher, 14));
+  }
+
+  /** Just before each value has arrived, it lacks an event from 1.8 s ago. */
+  @Test
+  @KnownBug("sent-values-count-as-arrived")
+  void aWatcherThatTakesNearlyASecondOverEachValueIsLagging() {
+    var watcher = slowWatcher(WatchPace.AT_ONCE);
+    for (int value = 0; value < 5; value++) {
+      scene.topics.publish(TOPIC, 1);
+      scene.pass(900);
+      watcher.resume();
+      scene.settle();
+    }
+    assertTrue(watcher.take().contains("LAGGING"), "it stayed live");
+  }
+
+  /** It is live, and blocked by value 1. Another watcher keeps the newest value in memory. */
+  private Scene.Reader slowWatcher(WatchPace pace) {
+    watch(new Start.Latest(), WatchPace.AT_ONCE).take();
+    scene.topics.publish(TOPIC, 1);
+    var watcher = watch(new Start.Latest(), pace);
+    watcher.stallsOnValues = true;
+    assertEquals(List.of("watching 1", "value 1", "LIVE"), watcher.take());
+    return watcher;
+  }
+
+  /** Publishes one event each half second. */
+  private List<String> resumeAfterPublishing(Scene.Reader watcher, int events) {
+    for (int i = 0; i < events; i++) {
+      scene.topics.publish(TOPIC, 1);
+      scene.pass(500);
+    }
+    watcher.resume();
+    return watcher.take();
   }
 
   @Test
