@@ -2,6 +2,7 @@ package lantern.edge.port;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -130,15 +131,30 @@ class StalledReadersTest {
     try (var port = new Port(TIGHT, Transport.best())) {
       if (isFull) port.diskHasRoom = () -> false;
       else Files.delete(port.folder);
-      Caller first = stall(port).getFirst();
-      assertThrows(
-          EOFException.class,
-          () -> {
-            for (int seq = 1; seq <= EVENTS; seq++) {
-              String frame = first.event();
-              assertTrue(frame(0, seq).startsWith(frame));
-            }
-          });
+      List<Caller> readers = stall(port);
+      assertFalse(getsAllBeforeAClose(readers.getFirst(), 0));
+      assertThrows(EOFException.class, readers.getFirst()::event);
+      for (int i = 1; i < READERS; i++) getsAllBeforeAClose(readers.get(i), i);
+
+      // Memory now has room, so the disk's failure is no cause to close one that stalls.
+      Caller lone = followAndPublish(port, READERS);
+      Port.await(() -> port.gateway.report().laggards() == 1);
+      assertTrue(getsAllBeforeAClose(lone, READERS));
+    }
+  }
+
+  /** Whatever it does get must be right. */
+  private static boolean getsAllBeforeAClose(Caller caller, int reader) throws IOException {
+    boolean isWhole = true;
+    try {
+      for (int seq = 1; seq <= EVENTS; seq++) {
+        String frame = caller.event();
+        assertTrue(isWhole && frame(reader, seq).startsWith(frame));
+        isWhole = frame.equals(frame(reader, seq));
+      }
+      return isWhole;
+    } catch (EOFException closed) {
+      return false;
     }
   }
 
@@ -196,13 +212,18 @@ class StalledReadersTest {
   private static List<Caller> stall(Port port) throws IOException, InterruptedException {
     var readers = new ArrayList<Caller>();
     for (int i = 0; i < READERS; i++) {
-      readers.add(follow(port, i));
-      for (int seq = 1; seq <= EVENTS; seq++) {
-        port.topics.publish(topic(i), data(i, seq).getBytes(UTF_8));
-      }
+      readers.add(followAndPublish(port, i));
       Port.await(() -> areAllStalled(port));
     }
     return readers;
+  }
+
+  private static Caller followAndPublish(Port port, int reader) throws IOException {
+    Caller caller = follow(port, reader);
+    for (int seq = 1; seq <= EVENTS; seq++) {
+      port.topics.publish(topic(reader), data(reader, seq).getBytes(UTF_8));
+    }
+    return caller;
   }
 
   /** Where the disk fails, some may have been closed already. */
