@@ -45,3 +45,36 @@ A link's queue held a publish until its deadline of 3 s. The old limit of 1 s wa
 
 Instead a link now measures its rate in 0.6 s, and then refuses at once those of a heavy project's young publishes that would miss their deadline. So it refuses little that it would have carried. A link that stalls, or carries under ten requests a second, still refuses at the deadline.
 
+## On real processes
+
+**A region of 40, on very noisy hosts,** ran the first version of this once, with eight lanes. Its cold start refused nothing and its warm-up 7,572. The burst still refused 302,854, at 13 doors. But acknowledgements then took 2 to 3.7 s at p99, and all doors stopped refusing for 5 s in the middle, when the hosts were quicker. So doors now recover. While the home is that slow, the refusals still fall unevenly.
+
+The rest ran on seven cores of a busy machine.
+
+`bench/publishing/flood 3` ran twice for each build, in turns. Figures are the ordinary projects', and none of them was refused:
+
+| Acknowledgement, 12 ms when calm | Before | After |
+|---|---|---|
+| p50 in the flood | 69; 58 ms | 88; 81 ms |
+| p99 in the flood | 541; 385 ms | 299; 342 ms |
+| p99 as a replica died | 1,286; 1,065 ms | 440; 350 ms |
+
+A tester's scene moves three replicas onto one core and floods them. Two builds ran side by side each time. The first two figures under "After" are of the first version:
+
+| | 8405e460 | Before | After |
+|---|---|---|---|
+| The flood's events stored, thousands | 315; 303; 333 | 202 | 304; 246; 402; 343 |
+| A quiet project's publishes that failed, of about 480 | 4; 5; 5 | 9 | 0; 7; 0; 0 |
+| Refusals that took over 1 s | 252; 98; 78 | 572 | 14; 212; 1; 40 |
+| Runs that its checker passed | 2 of 3 | 1 of 1 | 3 of 4 |
+
+The checker failed the last run for 22 late refusals, and does not count them all. So `known-overload` stays open.
+
+Another tester's scene offers three replicas 2.5 times their capacity for 5 s. It asks for half of the capacity in time meanwhile, and for 99% of the usual load from 8 s after:
+
+| Clients | Before | After |
+|---|---|---|
+| One request a connection | 85% and 100% | 93% and **98%, which fails**; 91% and 100% |
+| Pipelined | Not run | 99% and 100% |
+
+The miss was not traced, since that run kept no figures by the second. The other run was made to get them, and was well 5 s after the spike.
