@@ -226,6 +226,20 @@ The excuses of `Crossings` for a barred replica, and of `RelayJudge` and `Viewer
 | CI's 30 seeds of `settings`, and its 401 of `faults`, `columns` and `files` that may replace a home | All passed. They replaced 263 homes |
 | With `-DreplaceHomes=true`: 260 of `faults` from 8820001, 60 of `files` from 8810001, and 40 of `columns` from 8800001 | One failed, on another judge. They replaced 274 homes |
 
-No mutant shows that a narrowed judge catches what the wider one passed, and nobody else has read the change.
+No mutant shows that a narrowed judge catches what the wider one passed.
 
 **Seed 8800032 of `columns`** broke "no epoch ends without cause" at 3.9 s, before any home was replaced. Lisbon lost its disks and formed again, and one of its two replicas then lost power. Lane 0 started a new epoch because another region held entries that it lacked, and lane 1 followed. `SealJudge` found no cause for the end of lane 1's epoch. That is a reset, and no lost event. It was traced no further.
+
+## A last reading, from 9ee0a0ce
+
+A model that wrote none of these read the changes to the audit, the judges and two tests that raced.
+
+| Change | Verdict |
+|---|---|
+| `StalledReadersTest`, the failing disk | **It was weaker.** A server that closed every reader as it stalled would have passed. The old wait for 12 open readers cannot come back, since one is rightly closed whenever its socket takes more. The case now checks the bytes of all 12, and that a reader who then stalls alone gets every event. It passed 19 runs beside two busy loops a core. The reader wrote that, and nobody else has read it |
+| Its other cases | As strict. A reader that is closed early still fails when it is read. The slow disk is stricter: it finishes no write, where it could finish 24 |
+| The spill file's still clock, in all the port's tests | As strict about what they assert. None can now meet a disk that is taken for hung, so only `SpillFileTest` covers the 500 ms, and no port's test shows that the real clock is passed |
+| `SickReplicaTest` | As strict: the steps, limits and JVM options are the same. Its replicas now take processors from tests that run beside it |
+| `Crossings`, `RelayJudge`, `Viewer` | Stricter. Each adds a condition to an excuse. `RelayJudge` asks the server's own `shuns`, so a server that never shunned would keep the old excuse, and no more |
+| `Machine.noteCopy` | No judge changes. It does what `FenceFile.noteCopy` does |
+| The audit's `rejoin` | **Slightly weaker.** It needs two 200s in a row within the same time, as before, but may now try again. A replica that answered 200 and then 503 used to fail the recovery, if the two requests happened to straddle the change. No promise was seen to forbid that just after a pause, but the change covers restarts too |

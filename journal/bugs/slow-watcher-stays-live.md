@@ -12,15 +12,17 @@
 
 **Cost.** One small write for a late watcher, about each 1.3 s at most. The status first shared the values' write, and `SlowLinkTest` failed, since it took a value's room.
 
-**What is left** is `sent-values-count-as-arrived`. The server counts a value as sent once it has begun to write it, and does not know what lies in the socket or the network. So a link that needs just under a second for each value leaves a watcher `live`. A subscriber has the same blind spot, but on such a link its backlog grows and gives it away. A fix needs the client's or TCP's acknowledgements. The JavaScript client's round trips bound it at 7 s.
+**What is left** is `sent-values-count-as-arrived`. The server counts a value as sent once it has begun to write it, and does not know what lies in the socket or the network. So a link that needs just under a second for each value leaves a watcher `live`, as does a socket that takes two values at once. A subscriber has the same blind spot, but on such a link its backlog grows and gives it away. A fix needs the client's or TCP's acknowledgements. The JavaScript client's round trips bound it at 7 s.
 
-One run each, of 99 samples, with the tester's script:
+The tester's script takes 99 samples. 0.7.0 had one run. Of the two others, the first was before the status had its own write.
 
 | Link | Samples that were `live` and over 3 s behind |
 |---|---|
-| 120 kbit/s, 0.7.0 | 99, and up to 8.8 s |
-| 120 kbit/s | 0 |
-| 300 kbit/s | 0 |
-| 550 kbit/s | 29, and up to 3.4 s |
+| 120 kbit/s, 0.7.0 | 99 of up to 8.8 s |
+| 120 kbit/s | 0, and 0 |
+| 300 kbit/s | 0, and 7 of up to 5.4 s |
+| 550 kbit/s | 29 of up to 3.4 s, and 56 of up to 3.6 s |
+
+Seeds 1 to 30 of `faults` had six late watches. Their counts were the same with the fix as without, but for one more seal.
 
 The tester also saw it on a host whose own link was full. That was not run again.
