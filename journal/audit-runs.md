@@ -247,3 +247,20 @@ Of 59 checks, 45 held, 6 broke and 8 were unsure. It made 649 faults, clock jump
 **Seed 70110's second copies did not come back.** In `crowd` no event was admitted twice and no byte came twice, among 997,562 relayed events, through storms, cuts and loss. That fits the earlier guess, and does not prove it.
 
 **Also seen.** After a loss of power, a replica warns that it cannot read the file of departed gateways, which was empty. Under TLS, each socket that is closed with an unread page makes Netty log a warning.
+
+**The unsure checks** of `crowd` and `trees` came while threads waited for a core most of the time. `available` in `faults` may be more than that: 3 s after one of Sydney's three began to starve, just after another had woken from a pause, 48 publishes got 504 or 429. It was not traced.
+
+### Parts that were played again
+
+These had the same seed, and the fixes above. They are no second whole run.
+
+| Part | Cores | Result |
+|---|---|---|
+| `restore` | 4 | All held |
+| `upkeep` | 4 | `refused-at-once` held. Unsure of `drain-spread`, in 10 closes |
+| `pressure-tls` | 4, and then 8 | All held, both times |
+| `trees` | 4, saturated at times | The unsure checks held, and one late status was unsure. `no-second-copy` broke on another case: 154 bytes came twice on capped links, with no link logged as silent. That was not traced |
+| `faults` | 8 | Ended after 69 s, by a fault of the audit. See below |
+| `faults`, once that was mended | 8, partly shared | `not-dropped` broke 12 times, the first 0.2 s after disks filled. Unsure of `status-beat`, and again of `available` and `reached` in the starved scene, with 24 publishes and 19 deliveries. So that is probably no accident |
+
+**The audit gave up too soon.** A replica that had been paused for 7 s answered `/readyz` with 200, and then with 503 for 2.5 s while it caught up. The audit wants two 200s in a row, but gave up at the first such pair, after 0.8 s of its 90. `recovery` broke, and `delivered` with it, since the part ended there. It now waits for two in a row within the same limit.
