@@ -67,7 +67,7 @@ final class RateLimit {
   private double rise;
   private double safeRate;
 
-  /** Of viewers' events. It counts a round of losses or waiting as nothing, so those wear it down. */
+  /** Of viewers' events. A round of losses or waiting counts as nothing, which wears it down. */
   private double usualRate;
 
   private double backgroundLostShare;
