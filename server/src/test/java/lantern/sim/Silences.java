@@ -225,10 +225,12 @@ final class Silences {
     return world.time.nowNanos() < faultUntilNanos[from.number][to.number];
   }
 
-  /** By when a sender that is given up now has stopped. */
+  /** By when a sender that is given up now has stopped. An order may be queued past the lease. */
   private long toldAtNanos(Machine from, Machine to) {
     var back = world.wires.path(to, from);
-    return world.time.nowNanos() + LEASE_NANOS + back.delayNanos + back.extraNanos;
+    long queueNanos = back.bottleneck == null ? 0 : back.bottleneck.waitNanos();
+    long tripNanos = back.delayNanos + back.extraNanos;
+    return world.time.nowNanos() + Math.max(LEASE_NANOS, queueNanos) + tripNanos;
   }
 
   private static boolean isFull(SharedCap cap) {

@@ -998,6 +998,26 @@ class ReplacedHomeTest {
     assertEquals(kept.seq() + 1, store(fresh.getLast()).seq());
   }
 
+  @Test
+  @KnownBug("forgotten-home-fences-its-backup")
+  void evenIfEveryReplicaThatFoundTheNewHomeHasLostItsFolder() {
+    create(3, 1);
+    var kept = store(far.getFirst());
+    var backup = old.getFirst().kill().snapshot();
+    var fresh = loseAndReplace(true).fresh;
+    fresh.forEach(Machine::wipe);
+    var restored = fresh.getFirst().restore(backup).start();
+    world.time.run(PROMISED.toNanos(), () -> isFenced(restored));
+    world.judge.excuseLoss(far.getFirst().region);
+
+    far.forEach(it -> it.wipe().start());
+    world.runFor(ofSeconds(1));
+    restored.kill();
+    fresh.forEach(Machine::start);
+
+    assertEquals(kept.seq() + 1, store(fresh.getLast()).seq());
+  }
+
   private void restoreWhileTheOldMachinesStayFenced(boolean isOutOfReach) {
     create(3, 1);
     var kept = store(far.getFirst());

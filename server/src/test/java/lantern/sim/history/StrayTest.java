@@ -629,7 +629,16 @@ class StrayTest {
 
   @Test
   void aVoterFromBeforeTheDrillIsNotWonOverToIt() {
-    create(Settings.of(3));
+    // One that went by terms alone would be won over in only about a third of all worlds.
+    for (long seed = 1; seed <= 10; seed++) {
+      create(Settings.of(3), seed);
+      try (var _ = world) {
+        assertALaggingVoterKeepsItsHistory();
+      }
+    }
+  }
+
+  private void assertALaggingVoterKeepsItsHistory() {
     var current = rest.getFirst();
     var lagging = world.settle().machines.getLast().kill();
     store(current);
