@@ -257,3 +257,21 @@ The fence's file is now written at other moments, which redrew the simulated wor
 The puller in seed 1489 need not have subscribed over a path that was already silent. Mending that would have redrawn the worlds again, and an order that is sent just before a silence could still wait as long.
 
 **Seed 8800032 of `columns`,** looked at again: lane 1 began an epoch as it recovered, and 5 ms later ended it because others held history that the home had lost. The judge finds that the ended epoch had lost nothing, so that reset is needless. It has a row in the known issues.
+
+### A second reading of those three
+
+A model that wrote none of them read aa10d296. It ran nothing.
+
+| Change | Verdict | How to narrow it |
+|---|---|---|
+| `StrayTest` | Stricter. The former seed is the first of the ten | |
+| `Nemesis.emptyIfStranded` | **Weaker, and a little wider than its bug,** which has a row and a marked test. `FenceJudge` still asks at every turn that no sound home is fenced, and a backup that some disk could take back is left to fail. But it asks only that no disk knows of a later home, not that one was lost. A server that never recorded the new home, or wrongly forgot it, would pass in the seeds | Remember which disks have ever found a later home. Require one, and that each has been replaced since. Count how often it acts |
+| `Silences.toldAtNanos` | **Weaker, and promise 4's words do not cover it.** Seed 1489's entries were sent because of a late order, which the puller need not have sent. The known issues list rare second copies in general, but this cause has no marked test. The excuse grows only by the queue's excess over 1 s, and only after a silence or a reported loss. It grows whether or not an order is in that queue. No subscriber gets an event twice | Extend it only to the arrival of an order that is queued when the sender is given up. Add a marked test, or stop subscribing over a silent path |
+
+It also read these, and found no way to lose an event, answer wrongly or stop a home:
+
+| Change | Note |
+|---|---|
+| cfdbc528, which records that a folder is a copy | If the disk refuses that write, and the process dies before a later one succeeds, a backup of a replaced home stays fenced until it is marked again |
+| 06c343ea and bef11ca8, in `RateLimit` | They change only when viewers are held back. The known issues say that a network which fills slowly loses packets for 7 s or more first. At a steady rate, losses in under half of the rounds never start a limit |
+| 3f948a43, the failing disk in `StalledReadersTest` | Stricter. The first reader must still be closed. Every reader's bytes are now checked, and a later one that memory can hold must get all its events |
