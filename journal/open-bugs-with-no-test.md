@@ -6,6 +6,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 |---|---|---|
 | [A second cut](bugs/second-cut-makes-feeds-late.md) and [closed streams](bugs/restart-closes-open-streams.md) | A model's last record of clients' requests | They were found after the code had been frozen |
 | One more reset after a rebuild and a power cut | [Seed 8800032 of `columns`](changed-checks-since-0.7.0.md#what-a-new-draw-of-the-worlds-exposed), with `-DreplaceHomes=true` | It was seen in one world, and has not been reduced to a scenario |
+| A second copy after an order waited in a queue | [Seed 1489 of `faults`](changed-checks-since-0.7.0.md#what-a-new-draw-of-the-worlds-exposed) | It has not been reduced to a scenario. The relay's judge excuses it |
 | A few viewers were behind when a run ended | [Two full-scale runs](the-harder-target.md#five-regions) | It was not traced, and has not been seen on one machine |
 | A region stayed behind after a cut past `max_hold` | [One audit run of three](audit-runs.md), on 0.2.0 | It has not come back, and no cause was found. The simulator's `lasting` seeds make such cuts, and require every region to catch up |
 | A reconnect storm did not end | [One run of a benchmark](earlier-measurements.md), on 0.3.0 | The same. It may have been the benchmark's fault |

@@ -125,6 +125,7 @@ final class Crossings {
     long newestNanos = Math.max(newestSentAtNanos[from.number][to.number], sentAtNanos);
     newestSentAtNanos[from.number][to.number] = newestNanos;
     boolean wasLost = newestNanos - sentAtNanos > REORDER_NANOS;
+    silences.heardLateOrder(from, to, datagram, sentAtNanos);
     Inspection.read(
         datagram,
         laneKey -> silences.heardPuller(from, to, laneKey),

@@ -55,14 +55,9 @@ public final class SharedCap {
     return world.time.nowNanos() - fullUntilNanos < nanos;
   }
 
-  /** How long what it now holds takes to pass. It is negative while it is idle. */
-  long waitNanos() {
-    return busyUntilNanos - world.time.nowNanos();
-  }
-
   /** False if the datagram is dropped. */
   boolean admits(int bytes) {
-    long waitNanos = waitNanos();
+    long waitNanos = busyUntilNanos - world.time.nowNanos();
     boolean admits =
         bytesPerSecond == Long.MAX_VALUE
             || waitNanos + nanosFor(bytes) <= Math.max(queueNanos, nanosFor(MIN_QUEUE_BYTES));

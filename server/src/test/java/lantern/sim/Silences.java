@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import lantern.base.cluster.Region;
+import lantern.replication.relay.Inspection;
 
 /**
  * Knows which paths have fallen silent, and which replicas have failed. A path is silent when what
@@ -52,6 +53,7 @@ final class Silences {
   private final long[][] regionHeardAtNanos;
   private final long[][] reportedGoneUntilNanos;
   private final long[][] faultUntilNanos;
+  private final long[][] silentAtNanos;
   private final long[][] silentUntilNanos;
   private final long[][] givenUpUntilNanos;
   private final long[] failedAtNanos;
@@ -70,6 +72,7 @@ final class Silences {
     this.regionHeardAtNanos = new long[regions.size()][machines];
     this.reportedGoneUntilNanos = new long[machines][machines];
     this.faultUntilNanos = new long[machines][machines];
+    this.silentAtNanos = new long[machines][machines];
     this.silentUntilNanos = new long[machines][machines];
     this.givenUpUntilNanos = new long[machines][machines];
     this.failedAtNanos = new long[machines];
@@ -109,6 +112,15 @@ final class Silences {
     if (nowNanos - polling.polledAtNanos > LANE_SILENCE_NANOS)
       polling.unansweredSinceNanos = nowNanos;
     polling.polledAtNanos = nowNanos;
+  }
+
+  /** An order from before a silence may outwait the lease in a queue, and is then still obeyed. */
+  void heardLateOrder(Machine puller, Machine source, byte[] datagram, long sentAtNanos) {
+    long nowNanos = world.time.nowNanos();
+    if (sentAtNanos <= silentAtNanos[source.number][puller.number]
+        && nowNanos > silentUntilNanos[source.number][puller.number]
+        && Inspection.hasOrderToSend(datagram))
+      silentUntilNanos[source.number][puller.number] = nowNanos + SURVEY_NANOS;
   }
 
   /** A datagram has brought a source's word on a lane to a puller. */
@@ -208,8 +220,10 @@ final class Silences {
     if (lateNanos <= WITNESSED_SILENCE_NANOS) return;
     long regionQuietNanos = nowNanos - regionHeardAtNanos[regionOf(from)][to.number];
     boolean isSilent = lateNanos > SILENCE_NANOS || regionQuietNanos > WITNESSED_SILENCE_NANOS;
-    if (isSilent && isFaulty(from, to))
+    if (isSilent && isFaulty(from, to)) {
+      silentAtNanos[from.number][to.number] = nowNanos;
       silentUntilNanos[from.number][to.number] = toldAtNanos(from, to);
+    }
     boolean isReportedGone = nowNanos < reportedGoneUntilNanos[from.number][to.number];
     // A sender that froze knows it, and must send nothing, whatever its neighbours have said.
     boolean hasFrozen = nowNanos - frozenAtNanos[from.number] < LEASE_NANOS;
@@ -225,12 +239,10 @@ final class Silences {
     return world.time.nowNanos() < faultUntilNanos[from.number][to.number];
   }
 
-  /** By when a sender that is given up now has stopped. An order may be queued past the lease. */
+  /** By when a sender that is given up now has stopped. */
   private long toldAtNanos(Machine from, Machine to) {
     var back = world.wires.path(to, from);
-    long queueNanos = back.bottleneck == null ? 0 : back.bottleneck.waitNanos();
-    long tripNanos = back.delayNanos + back.extraNanos;
-    return world.time.nowNanos() + Math.max(LEASE_NANOS, queueNanos) + tripNanos;
+    return world.time.nowNanos() + LEASE_NANOS + back.delayNanos + back.extraNanos;
   }
 
   private static boolean isFull(SharedCap cap) {

@@ -80,6 +80,15 @@ public final class Inspection {
     }
   }
 
+  public static boolean hasOrderToSend(byte[] datagram) {
+    for (var in : Datagram.messages(datagram, Wan.User.RELAY)) {
+      in.int32();
+      if (WanCodec.read(in) instanceof WanMessage.Order order && order.stop() == WanMessage.Stop.NO)
+        return true;
+    }
+    return false;
+  }
+
   /** Whether a replica has these bytes of a lane, in its log or among its pieces. */
   public static boolean holds(Relay relay, LaneId lane, Slice slice) {
     long from = Offsets.startOf(slice.position) + slice.from;
