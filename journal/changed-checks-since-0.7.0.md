@@ -268,7 +268,7 @@ A model that wrote none of them read aa10d296. It ran nothing.
 | `Nemesis.emptyIfStranded` | **Weaker, and a little wider than its bug,** which has a row and a marked test. `FenceJudge` still asks at every turn that no sound home is fenced, and a backup that some disk could take back is left to fail. But it asks only that no disk knows of a later home, not that one was lost. A server that never recorded the new home, or wrongly forgot it, would pass in the seeds | Remember which disks have ever found a later home. Require one, and that each has been replaced since. Count how often it acts |
 | `Silences.toldAtNanos` | **Weaker, and promise 4's words do not cover it.** Seed 1489's entries were sent because of a late order, which the puller need not have sent. The known issues list rare second copies in general, but this cause has no marked test. The excuse grows only by the queue's excess over 1 s, and only after a silence or a reported loss. It grows whether or not an order is in that queue. No subscriber gets an event twice | Extend it only to the arrival of an order that is queued when the sender is given up. Add a marked test, or stop subscribing over a silent path |
 
-Both were then narrowed. `toldAtNanos` is as it was. `Silences.heardLateOrder` instead excuses the 10 ms after an order to send arrives, if that left before the silence ended. The second copy has a row in the known issues, but no marked test. `emptyIfStranded` now also needs a machine of another region to have lost its folder, though not the very one that found the new home. The reader has not seen these two changes.
+Both were then narrowed. `toldAtNanos` is as it was. `Silences.heardLateOrder` instead excuses the 10 ms after an order to send arrives, if that left before the silence ended. The second copy has a row in the known issues, but no marked test. `emptyIfStranded` now also needs another region to have lost a folder that had found the new home. The reader has not seen these two changes.
 
 It also read these, and found no way to lose an event, answer wrongly or stop a home:
 

@@ -95,6 +95,9 @@ public final class Machine extends Host {
 
   FenceMemory fenceOnDisk = FenceMemory.NONE;
 
+  /** What that held each time that the disk was emptied or put back. */
+  final List<FenceMemory> lostFences = new ArrayList<>();
+
   private final List<Runnable> waitingForDisk = new ArrayList<>();
   private int diskHangs;
   private List<CopyAges.Age> copyAges = List.of();
@@ -287,6 +290,7 @@ public final class Machine extends Host {
     kill();
     copyAges = List.of();
     notes = List.of();
+    lostFences.add(fenceOnDisk);
     fenceOnDisk = FenceMemory.NONE;
     wasReplaced = true;
     diskIsBad = true;
