@@ -14,6 +14,9 @@
    **In part.** [The trials](a-slower-beat-on-a-full-host.md) took 123 core-hours, on two sets of hosts. The second also showed what the changes to storms, healing and refusals do where packets are dear.
 5. Do the mended doors still refuse a burst or a cold start, and would four or two lanes, or no slower tempo, make a large home quicker? The model of the doors missed the fault once, and one machine has no forty doors with dear packets. One region of 40 plays `surge.yaml` with each, beside ba699b99.
 
+   [They led to another fault](stalls-that-pass-for-a-full-network.md).
+6. With the doors and the pacing mended, is the final design better or worse than 0.7.0 at the full size? The last run had no control, and one region has only one large home.
+
 ## Five regions of 40
 
 **This is the full size:** 200 replicas, 2 million viewers and 150,000 events a second, on 350 hosts of four cores. c3354949 played `five-regions.yaml` once. It checked 756 million deliveries with no violation, and the generator spoiled no phase. [The manual](../docs/performance.md#five-regions-of-40) has the method, and [the report](five-regions-c3354949.txt) has each second.
