@@ -1,6 +1,6 @@
 # Five regions of 40, on real machines
 
-[The newest run](where-the-time-goes.md#five-regions-of-40) has its own entry.
+[The newest run](where-the-time-goes.md#the-final-design-on-five-regions) has its own entry.
 
 ## The run of 0.5.0
 

@@ -42,6 +42,8 @@ All four had the doors' first mend, and the last two its second. Four lanes gain
 
 With both, the hot topic on a full network failed none of a quiet project's 512 publishes, with no election. The large event under CUBIC took 18 s, and nobody reconnected. Each ran once.
 
+On the same hosts, `noisy.yaml` then had a replica that was holding back among the six latest in three phases of eleven. In the three earlier runs with pacing it was 27 of 30. On five regions it [still happened](where-the-time-goes.md#the-final-design-on-five-regions), mostly on hosts that had lost one or two cores: lasting losses wear the usual rate down.
+
 ## What else these runs showed
 
 **All four failed their check,** with 131, 7, 1,022 and 33,083 subscriptions behind at the end. The last two waited 10 s for them, and the first two 30. [Those viewers were still dialling](bugs/viewers-ended-behind.md).

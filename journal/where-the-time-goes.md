@@ -17,9 +17,59 @@
    [They led to another fault](stalls-that-pass-for-a-full-network.md).
 6. With the doors and the pacing mended, is the final design better or worse than 0.7.0 at the full size? The last run had no control, and one region has only one large home.
 
+   **Better in most phases, and slower to heal.**
+
+## The final design on five regions
+
+bef11ca8 and then ba699b99 played `five-regions.yaml` on the same 350 hosts, for 465 core-hours. [The manual](../docs/performance.md#five-regions-of-40) has both columns, and [the report](five-regions-bef11ca8.txt) the rest. Neither had a violation. The generator spoiled the first 5 s of the first run.
+
+Other tenants took 0.3 core from the median host, five times as much as in [the run before](#five-regions-of-40). So these times cannot be set beside that run's, and one pair on such hosts shows only large differences.
+
+| Phase | Limit | Took | Half of the replicas | 90% | Last | Computing; in the kernel | Threads waiting for a processor | Disk | Stolen from the last one |
+|---|---|---|---|---|---|---|---|---|---|
+| The first 5 s | 0.2 | 3.4 | 2.8 | 3.2 | 4.4 | 1.19; 0.34 | 3.3 | 0.01 | 1.9 cores |
+| The next 30 s | 0.2 | 6.9 | 4.5 | 5.7 | 9.0 | 0.95; 0.38 | 2.6 | 0.01 | 0.3 |
+| Calm | 0.2 | 6.5 | 1.5 | 5.6 | 7.6 | 0.75; 0.38 | 1.9 | 0.02 | 2.3 |
+| A link flaps | 0.63 | 7.7 | 1.0 | 6.5 | 10.0 | 0.69; 0.34 | 1.5 | 0.02 | 1.3 |
+| A storm: 99.9% back | About 1 | 10.6 | 8.9 | 14.5 | 22.4 | 1.01; 0.39 | 2.9 | 0.01 | 0.3 |
+| A burst on a capped link | 0.63 | 5.6 | 3.9 | 5.2 | 7.5 | 0.75; 0.38 | 1.8 | 0.02 | 0.7 |
+| Readers stall | 0.2 | 2.8 | 1.4 | 1.9 | 3.8 | 0.70; 0.37 | 1.6 | 0.02 | 1.9 |
+| Ten hosts starved | 0.2 | 4.2 | 3.2 | 3.5 | 6.8 | 0.70; 0.34 | 1.6 | 0.02 | 0.5, and it was one of the ten |
+
+- **The tail is now most of the time.** When calm and in the flap, half of the replicas had 1 to 1.5 s, and a tenth over 5. The latest were mostly in one region at a time, and some had little stolen. So they probably waited for a puller or a source on a bad host. That was not traced.
+- **The heal is worse than 0.7.0's,** here and on one region: 24 s against 16, and 28 against 19. Those count from the first old event to arrive until a second's p99 was under 5 s, or under 3 on one region. Live work now goes first, and the tempo is slower, but neither is shown to be the cause.
+- **The doors' mend held at the start:** 8,287 refusals, where the run before had 292,000, and this control 37,000. The burst still had 281,000, over half of them at one door, against the control's 725,000.
+- [Viewers were still held back](stalls-that-pass-for-a-full-network.md) on some hosts that had lost one or two cores, and in Sydney's heal.
+
+## The final design on one region
+
+These ran on one set of 96 hosts, after [four trials](stalls-that-pass-for-a-full-network.md). All of them together took 484 core-hours, of which about 35 went on a control that never started. [The reports](one-region-78845920.txt) have more.
+
+| `noisy.yaml`, worst 5 s | 78845920 | ba699b99 |
+|---|---|---|
+| Cold; warm-up | 3.6; 3.1 | 3.1; 6.2 |
+| Refused in those; viewers dropped | 78,101; 2,183 | 147,234; 19,825 |
+| Calm; refused | 2.5; 0 | 7.6; 8,283 |
+| The median replica's cores, at 30 to 50 s and at 85 to 95 | 1.05, 1.07 | 1.27, 1.06 |
+| 99.9% of the storm is back; refused | 9.5; 0 | 12.8; 13,708 |
+| The backlog of the cut is gone; refused | 28; 151,672 | 19; 29 |
+| Ten starved; refused; dropped | 4.0; 5; 30,236 | 10.5; 0; 55,661 |
+| 13 die; refused | 5.4, spoiled by the generator; 11,407 | 4.5; 0 |
+| Subscriptions [behind at the end](bugs/viewers-ended-behind.md) | 117 | 506 |
+
+The heal's refusals were all at Singapore's three replicas, and none at Sydney's doors. They were not traced.
+
+**`zone-lost.yaml`,** at 78845920. While the flood ran alone, no other project was refused, but their worst 5 s was 7.2 s. Once 13 replicas died in the storm, 170,347 of their publishes were refused, and 99.9% of the viewers were back after 51 s.
+
+**`old-cursors.yaml`,** at 835e68f5, is the first run past `retention` at this size. The replicas' memory stayed at 2.5 GiB as logs expired.
+
+- The small homes' hosts had 24 GB free, where I had not checked that they had 25. They ran short at 550 s, and refused 23.5 million publishes until expiry had made room. So the phases of expiry had less load than planned, and say little about p99.
+- 147,000 viewers then replayed 70 million events. Half were back after 51 s, and 99.9% after 77. Replicas used 1.65 cores, of which the port took 0.52 and the old logs' readers 0.36.
+- Their cursors had 60 s left, and 274 subscriptions were reset as `expired`. The generator counts any reset as needless, so the run fails. The longest replay covered 604 s, which fits cursors that had really expired. They were not checked one by one.
+
 ## Five regions of 40
 
-**This is the full size:** 200 replicas, 2 million viewers and 150,000 events a second, on 350 hosts of four cores. c3354949 played `five-regions.yaml` once. It checked 756 million deliveries with no violation, and the generator spoiled no phase. [The manual](../docs/performance.md#five-regions-of-40) has the method, and [the report](five-regions-c3354949.txt) has each second.
+**This is the run before the last,** at the full size: 200 replicas, 2 million viewers and 150,000 events a second, on 350 hosts of four cores. c3354949 played `five-regions.yaml` once. It checked 756 million deliveries with no violation, and the generator spoiled no phase. [The report](five-regions-c3354949.txt) has each second.
 
 It took 279 core-hours, of which 122 went on starting the hosts. A control would have cost 150 more, and left too little for a run of the final design. So there is none, and nothing here says whether 0.7.0 would have done better.
 

@@ -1,6 +1,6 @@
 # 15 minutes on 20 million topics, so that logs expire. Then a third of the viewers return with
 # cursors that are 9 minutes old. Play it on the layout one-region, where each replica of a small
-# home keeps the whole feed, and so needs 25 GB of disk.
+# home keeps the whole feed, and so needs 30 GB of free disk.
 topics: 750000
 unwatched: {topics: 19250000, rate: 30000}
 viewers: {count: 440000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 440, switches_per_s: 2200}
