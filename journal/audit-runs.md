@@ -264,3 +264,17 @@ These had the same seed, and the fixes above. They are no second whole run.
 | `faults`, once that was mended | 8, partly shared | `not-dropped` broke 12 times, the first 0.2 s after disks filled. Unsure of `status-beat`, and again of `available` and `reached` in the starved scene, with 24 publishes and 19 deliveries. So that is probably no accident |
 
 **The audit gave up too soon.** A replica that had been paused for 7 s answered `/readyz` with 200, and then with 503 for 2.5 s while it caught up. The audit wants two 200s in a row, but gave up at the first such pair, after 0.8 s of its 90. `recovery` broke, and `delivered` with it, since the part ended there. It now waits for two in a row within the same limit.
+
+## After the last fixes
+
+Seed 110128 ran on bef11ca8, on 16 cores of a machine whose other 16 ran other tests. It took 22.6 minutes. Of 59 checks, 53 held, 2 broke and 4 were unsure. None of 1,391,685 acknowledged events was lost, repeated or out of order.
+
+| Check | What happened |
+|---|---|
+| `not-dropped` broke | 32 readers were closed. The first four were in `faults`, at one moment. `full-disk-drops-readers` is the likely cause, but they were not traced |
+| `no-second-copy` broke | 214 bytes in `links`, and 1,424 in `trees`. Neither was traced |
+| `answered`, `available`, `status-beat` and `reached` were unsure | The machine stalled for 1.4 to 5.4 s at those times. The 3 failed publishes were in `faults` again |
+
+A model that wrote none of the code then tested aa10d296 with a checker of its own, on six replicas and a gateway. It recorded 192,447 acknowledged events and 965,255 deliveries through 52 faults, and found none lost, repeated or reordered. Of its 21 promises, 16 held and 4 were not exercised. One broke: 6 of 324 refusals took over 1.1 s, and up to 3, which is `known-overload`.
+
+The upgrade from 0.7.0 passed at 06c343ea, with 1,128,224 events, no failed publish and no reset.
