@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -65,6 +66,7 @@ public final class Topology {
   private volatile Layout layout;
   private volatile Listing listing;
   private volatile Residency residency;
+  private volatile Lives lives = Lives.UNSTATED;
   private volatile Set<Region> disputed = Set.of();
 
   private final AtomicInteger version = new AtomicInteger();
@@ -117,7 +119,26 @@ public final class Topology {
 
   /** One that lists the same, and changes by itself. */
   public Topology copy() {
-    return new Topology(byRegion(), laneCounts, layout, residency);
+    return with(lives);
+  }
+
+  /** A {@link #copy} with other lives. */
+  public Topology with(Lives other) {
+    var copy = new Topology(byRegion(), laneCounts, layout, residency);
+    copy.lives = other;
+    return copy;
+  }
+
+  public Topology withLife(Region home, int life) {
+    return with(lives.with(home, life));
+  }
+
+  public Lives lives() {
+    return lives;
+  }
+
+  public int life(Region home) {
+    return lives.of(home);
   }
 
   /** A new map on each call. */
@@ -134,12 +155,14 @@ public final class Topology {
     var listed = next.byRegion();
     if (next.regions().equals(regions())
         && listed.equals(byRegion())
-        && next.residency.equals(residency)) return;
+        && next.residency.equals(residency)
+        && next.lives.equals(lives)) return;
     var counts = laneCounts;
     for (var home : next.regions()) counts = counts.with(home, next.laneCounts.of(home));
     laneCounts = counts.with(next.laneCounts.order());
     layout = next.layout;
     residency = next.residency;
+    lives = next.lives;
     listing = list(listed, listing);
     version.incrementAndGet();
     for (var follower : List.copyOf(followers)) follower.accept(nowNanos);
@@ -154,7 +177,7 @@ public final class Topology {
             (region, home) -> residency.allows(region, home) && theirs.allows(region, home),
             residency::hasList,
             residency.writeOnly()::contains);
-    become(new Topology(byRegion(), laneCounts, layout, both), nowNanos);
+    become(new Topology(byRegion(), laneCounts, layout, both).with(lives), nowNanos);
   }
 
   /** Gives the follower the time now, and again after each change, for the life of the process. */
@@ -224,6 +247,11 @@ public final class Topology {
 
   public Region regionOf(ReplicaId id) {
     return Objects.requireNonNull(listing.regionOf.get(id));
+  }
+
+  /** Empty for one that was never listed. */
+  public Optional<Region> findRegionOf(ReplicaId id) {
+    return Optional.ofNullable(listing.regionOf.get(id));
   }
 
   /** The other replicas of this one's region. */

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import lantern.base.cluster.ColumnOrder;
 import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Layout;
+import lantern.base.cluster.Lives;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Residency;
@@ -44,7 +45,8 @@ public record Config(
     List<Replica> replicas,
     LaneCounts lanes,
     Layout layout,
-    Residency residency) {
+    Residency residency,
+    Lives lives) {
 
   /** The addresses are unresolved, so that a name is looked up again on each reconnect. */
   public record Replica(
@@ -111,7 +113,7 @@ public record Config(
       regions.computeIfAbsent(
           replica.region(), region -> in(region).stream().map(Replica::id).toList());
     }
-    return new Topology(regions, lanes, layout, residency);
+    return new Topology(regions, lanes, layout, residency).with(lives);
   }
 
   /** For the training run, whose few replicas must do what those of a large region do. */
@@ -129,7 +131,8 @@ public record Config(
         replicas,
         lanes,
         other,
-        residency);
+        residency,
+        lives);
   }
 
   public Config with(Residency other) {
@@ -165,7 +168,8 @@ public record Config(
         replicas,
         lanes,
         layout,
-        residency);
+        residency,
+        lives);
   }
 
   /**
@@ -199,6 +203,7 @@ public record Config(
       text.append(lanes.order().written(topology().regions()));
     }
     if (!residency.equals(Residency.ANYWHERE)) text.append(ResidencySettings.written(residency));
+    if (!lives.equals(Lives.UNSTATED)) text.append(lives.line());
     return HexFormat.of().toHexDigits(text.toString().hashCode());
   }
 

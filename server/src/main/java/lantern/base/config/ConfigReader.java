@@ -14,6 +14,7 @@ import lantern.base.cluster.Column;
 import lantern.base.cluster.ColumnOrder;
 import lantern.base.cluster.LaneCounts;
 import lantern.base.cluster.Layout;
+import lantern.base.cluster.Lives;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -47,6 +48,7 @@ final class ConfigReader {
             "allowed_hosts",
             "lanes",
             "column_order",
+            "lives",
             "residency",
             "write_only",
             "regions");
@@ -64,7 +66,20 @@ final class ConfigReader {
         replicas(top.get("regions")),
         lanes(top),
         Layout.DEFAULT,
-        ResidencySettings.read(top));
+        ResidencySettings.read(top),
+        top.find("lives").map(it -> lives(it, top.get("regions"))).orElse(Lives.UNSTATED));
+  }
+
+  private static Lives lives(Setting stated, Setting regions) {
+    if (!stated.isMap()) throw stated.mistake("expected a number for each home, as in {lisbon: 2}");
+    stated.allowOnly(regions.entries().keySet().toArray(String[]::new));
+    var lives = Lives.UNSTATED;
+    for (var entry : stated.entries().entrySet()) {
+      var life = entry.getValue();
+      if (!life.text().matches("[1-9][0-9]{0,5}")) throw life.mistake("expected 1 to " + Lives.MAX);
+      lives = lives.with(new Region(entry.getKey()), Integer.parseInt(life.text()));
+    }
+    return lives;
   }
 
   private static LaneCounts lanes(Setting top) {

@@ -63,6 +63,11 @@ public final class LiveConfig implements Supplier<Config> {
       return List.of();
     }
 
+    /** Why a running replica must not take this file's {@code lives}. */
+    default Optional<String> objectionTo(Config file) {
+      return Optional.empty();
+    }
+
     /** Has its home commit these settings, if this replica leads it and nothing has changed. */
     default void propose(HomeSettings next) {}
 
@@ -430,6 +435,7 @@ public final class LiveConfig implements Supplier<Config> {
     var objection =
         change
             .needsRestart(region, self)
+            .or(() -> subject.objectionTo(file))
             .or(() -> change.dropsVoters(presentVoters(get(), subject)));
     if (objection.isPresent()) throw new ConfigException(objection.get());
   }

@@ -1,5 +1,6 @@
 package lantern.base.peer;
 
+import java.util.List;
 import lantern.base.cluster.ReplicaId;
 
 /** Opens links. */
@@ -7,8 +8,8 @@ public interface Network {
   /** Returns at once. The link comes up later, or closes; it may also just stay silent. */
   Link dial(ReplicaId peer, Service service);
 
-  /** What the config file now gives for a listed peer. Its id, where peers have no addresses. */
-  default String addressOf(ReplicaId peer) {
-    return peer.name();
+  /** Where the config file now lists a replica. Its id, where replicas have no addresses. */
+  default List<String> addressesOf(ReplicaId id) {
+    return List.of(id.name());
   }
 }

@@ -19,15 +19,18 @@ record ChangeRequest(
     @Nullable List<String> gone,
     @Nullable List<String> form,
     boolean acceptLoss,
+    boolean unconfirmed,
     @Nullable String cluster) {
   static ChangeRequest of(Change change, String cluster) {
     return switch (change) {
-      case Change.Add(var id) -> new ChangeRequest(id.name(), null, null, null, false, cluster);
-      case Change.Remove(var id) -> new ChangeRequest(null, id.name(), null, null, false, cluster);
+      case Change.Add(var id) ->
+          new ChangeRequest(id.name(), null, null, null, false, false, cluster);
+      case Change.Remove(var id) ->
+          new ChangeRequest(null, id.name(), null, null, false, false, cluster);
       case Change.Vouch(var gone, var acceptsLoss) ->
-          new ChangeRequest(null, null, names(gone), null, acceptsLoss, cluster);
-      case Change.Form(var replicas, var acceptsLoss) ->
-          new ChangeRequest(null, null, null, names(replicas), acceptsLoss, cluster);
+          new ChangeRequest(null, null, names(gone), null, acceptsLoss, false, cluster);
+      case Change.Form(var replicas, var acceptsLoss, var isUnconfirmed) ->
+          new ChangeRequest(null, null, null, names(replicas), acceptsLoss, isUnconfirmed, cluster);
     };
   }
 
@@ -38,7 +41,8 @@ record ChangeRequest(
                 Optional.ofNullable(add).map(name -> new Change.Add(id(name))),
                 Optional.ofNullable(remove).map(name -> new Change.Remove(id(name))),
                 Optional.ofNullable(gone).map(names -> new Change.Vouch(ids(names), acceptLoss)),
-                Optional.ofNullable(form).map(names -> new Change.Form(ids(names), acceptLoss)))
+                Optional.ofNullable(form)
+                    .map(names -> new Change.Form(ids(names), acceptLoss, unconfirmed)))
             .<Change>flatMap(Optional::stream)
             .toList();
     if (asked.size() != 1)

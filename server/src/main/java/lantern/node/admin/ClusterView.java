@@ -73,6 +73,11 @@ public record ClusterView(
    */
   public record Problem(String region, List<String> replicas, String what) {}
 
+  /** Of the replicas that answered. */
+  public List<ReplicaState> states() {
+    return regions.stream().flatMap(region -> region.states().stream()).toList();
+  }
+
   public static ClusterView of(Instant at, List<RegionView> regions) {
     var bottlenecks = BottleneckView.of(regions);
     return new ClusterView(

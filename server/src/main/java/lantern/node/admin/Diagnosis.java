@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.base.access.Security;
 import lantern.base.cluster.Layout;
+import lantern.base.cluster.Lives;
 import lantern.base.config.LiveConfig;
 import lantern.base.meter.Refusals;
 import lantern.base.meter.Refusals.Refused;
@@ -51,6 +52,7 @@ final class Diagnosis {
     var everyone = regions.stream().flatMap(region -> region.states().stream()).toList();
     var diagnosis = new Diagnosis();
     OldMachineView.of(regions).forEach(diagnosis::checkOldMachine);
+    regions.forEach(home -> diagnosis.checkLife(home, everyone));
     everyone.forEach(diagnosis::checkLanes);
     everyone.forEach(diagnosis::checkNames);
     regions.forEach(diagnosis::checkColumns);
@@ -93,6 +95,30 @@ final class Diagnosis {
                 new Problem(
                     found.getKey().region(), List.copyOf(found.getValue()), found.getKey().what()))
         .toList();
+  }
+
+  /** Names the replicas whose config files have another number than the home's own folders. */
+  private void checkLife(RegionView home, List<ReplicaState> everyone) {
+    String name = home.region();
+    int known = LifeView.highest(everyone, name, LifeView::known);
+    int logged = LifeView.highest(everyone, name, LifeView::logged);
+    int held = home.states().stream().mapToInt(ReplicaState::life).min().orElse(Lives.MAX);
+    for (var state : everyone) {
+      int filed = LifeView.highest(List.of(state), name, LifeView::filed);
+      if (filed > known && filed > Math.max(held, Lives.FIRST)) {
+        note(
+            state,
+            "its config file alone raises %s to life %d, so it does not work with that home. If that is a mistake, put the number in `lives` back, which loses nothing. Otherwise give every process the file"
+                .formatted(name, filed));
+      } else if (filed == known && filed > Math.max(held, logged)) {
+        note(
+            state,
+            "its config file raises %s to life %d, which fences that home's folders of life %d. To replace the home, start its replicas on empty folders. If it is a mistake, no event is lost: give every process `lives` with `%1$s: %4$d`, and restart that home's replicas with their folders marked as restored"
+                .formatted(name, filed, held, filed + 1));
+      } else if (filed < known && filed < held) {
+        note(state, "its config file lacks life %d of %s; give it today's".formatted(known, name));
+      }
+    }
   }
 
   private void checkOldMachine(OldMachineView machine) {

@@ -14,7 +14,7 @@ import lantern.replication.fence.OldMachine;
  * A replica of a home that was replaced.
  *
  * @param tenure tells one replaced home from another of the same name
- * @param state {@code fenced}, {@code silent} or {@code running}
+ * @param state {@code fenced} or {@code running}
  */
 public record OldMachineView(String home, String tenure, String id, String state) {
   private static final List<String> STATES =
@@ -25,11 +25,12 @@ public record OldMachineView(String home, String tenure, String id, String state
         it.home().name(), Long.toHexString(it.tenure()), it.id().name(), label(it.state()));
   }
 
-  /** Each machine once, by the replica that knows most of it. */
+  /** Each machine once. Release 0.8.0 also reports those that are silent. */
   static List<OldMachineView> of(List<RegionView> regions) {
     return regions.stream()
         .flatMap(region -> region.states().stream())
         .flatMap(state -> state.oldMachines().stream())
+        .filter(it -> STATES.contains(it.state))
         .collect(
             toMap(
                 it -> List.of(it.tenure, it.id),

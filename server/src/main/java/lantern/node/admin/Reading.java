@@ -137,6 +137,8 @@ record Reading(
         upgrade(),
         inForce.refusal().orElse(null),
         inForce.pending(),
+        replica.life(),
+        replica.lives().stream().map(LifeView::of).toList(),
         replica.oldMachines().stream().map(OldMachineView::of).toList(),
         rsaForClients);
   }

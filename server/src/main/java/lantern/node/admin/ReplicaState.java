@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param sources one for each other column
  * @param configRefusal why it has not taken up its changed config file
  * @param configPending what that file would delete, and so waits for an order
- * @param oldMachines those of replaced homes, as far as it knows
+ * @param life that of its folder, or 0 if its release has no lives
+ * @param lives of the homes that may be past their first
+ * @param oldMachines those of replaced homes that are in touch with it
  * @param rsaForClients its {@code client_tls} certificate has an RSA key
  */
 public record ReplicaState(
@@ -63,6 +65,8 @@ public record ReplicaState(
     Upgrade upgrade,
     @Nullable String configRefusal,
     List<String> configPending,
+    int life,
+    List<LifeView> lives,
     List<OldMachineView> oldMachines,
     boolean rsaForClients) {
 
@@ -75,6 +79,7 @@ public record ReplicaState(
     departedGateways = Objects.requireNonNullElse(departedGateways, List.of());
     bottlenecks = Objects.requireNonNullElse(bottlenecks, List.of());
     configPending = Objects.requireNonNullElse(configPending, List.of());
+    lives = Objects.requireNonNullElse(lives, List.of());
     oldMachines = Objects.requireNonNullElse(oldMachines, List.of());
     sources = Objects.requireNonNullElse(sources, List.of());
     upgrade = Objects.requireNonNullElse(upgrade, Upgrade.OF_050);

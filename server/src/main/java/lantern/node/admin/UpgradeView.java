@@ -18,7 +18,7 @@ import lantern.node.admin.ReplicaState.Upgrade;
  *     others have left behind does not count, since they refuse it.
  * @param newestLevel the highest that this release, or any replica's, has. A cluster that is too
  *     old for this release must first reach the oldest that this one has.
- * @param canGoBack no replica refuses the releases of {@code level} yet
+ * @param canGoBack no replica refuses the releases of {@code level} yet, and no life is raised
  * @param waitsFor what must be mended before the level can rise, even on an order
  * @param trialLeftMs the least time before it rises by itself
  * @param undatedTokensOn the replicas and gateways where tokens that the level would refuse are in
@@ -71,7 +71,10 @@ public record UpgradeView(
         .distinct()
         .forEach(gateway -> waitsFor.add("the gateway " + gateway + " runs an older release"));
     long trialLeftMs = upgrades.stream().mapToLong(Upgrade::trialLeftMs).max().orElse(0);
-    boolean canGoBack = highest(upgrades, Upgrade::floor) == level;
+    // An older release refuses a config file that has `lives`, and would unfence old machines.
+    boolean hasLives =
+        regions.stream().flatMap(it -> it.states().stream()).anyMatch(it -> !it.lives().isEmpty());
+    boolean canGoBack = highest(upgrades, Upgrade::floor) == level && !hasLives;
     var undated =
         upgrades.stream()
             .flatMap(it -> Stream.ofNullable(it.undatedTokensOn()))

@@ -2,13 +2,16 @@ package lantern.node.cli;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import lantern.base.cluster.Region;
 import lantern.base.config.Config;
 import lantern.node.admin.AdminClient;
+import lantern.node.admin.ClusterView;
 import lantern.node.admin.FormingCheck;
+import lantern.node.admin.LifeView;
 import lantern.node.replica.Controls.Change;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,8 +42,17 @@ final class FormCommand implements Callable<Integer> {
       names = "--accept-loss",
       description =
           "Also form a region that has lost every disk, though another region still holds its"
-              + " events, or does not answer. Those events are then lost for good, and every viewer of its topics reloads.")
+              + " events, or does not answer. Those events are then lost for good, and every viewer of its topics reloads."
+              + " First raise its number in the config file's `lives`, which fences its old machines.")
   private boolean acceptsLoss;
+
+  @Option(
+      names = "--unconfirmed",
+      description =
+          "Do not wait for another region to confirm the region's life, and do not require that"
+              + " life to be new. Also lets a restored region go on. If you later give these"
+              + " machines up, nothing may stop them.")
+  private boolean isUnconfirmed;
 
   /** The regions go side by side, so that one which is refused or slow holds up no other. */
   @Override
@@ -60,41 +72,79 @@ final class FormCommand implements Callable<Integer> {
   }
 
   private int form(Config config, Region region) throws InterruptedException {
-    return switch (check(config, region)) {
-      case FormingCheck.Formed _ -> {
-        System.out.println(region + " has formed already; `lantern status` shows how it is.");
-        yield 0;
-      }
-      case FormingCheck.Lost(var holder) when !acceptsLoss ->
-          refuse(
-              "%s has formed before, and %s still holds its events. Start its replicas on their own folders. If those are lost, add --accept-loss: its topics then start again, and every viewer reloads"
-                  .formatted(region, holder));
-      case FormingCheck.Unknown(var silent) when !acceptsLoss ->
-          refuse(
-              "cannot tell whether %s has formed before (%s: %s). To form it anyway, add --accept-loss"
-                  .formatted(region, silent.id(), silent.error()));
-      default -> {
-        System.out.println("Forming " + region + ", as soon as all its replicas are up.");
-        var order = new Change.Form(config.topology().replicas(region), acceptsLoss);
-        yield options.carryOut(
-            config,
-            region,
-            order,
-            region
-                + " has formed. Unless an older region lives on, tokens with a `sub` or `jti` and an earlier `iat` are void.");
-      }
-    };
+    var view = survey(config, region);
+    var check = FormingCheck.of(view, region);
+    if (check instanceof FormingCheck.Formed) {
+      if (isUnconfirmed)
+        return order(config, region, region + " works, on the folders that it had.");
+      System.out.println(region + " has formed already; `lantern status` shows how it is.");
+      return 0;
+    }
+    var refusal = objectionTo(check, view, config, region);
+    if (refusal.isPresent()) return refuse(refusal.get());
+    System.out.println("Forming " + region + ", as soon as all its replicas are up.");
+    if (acceptsLoss && !(check instanceof FormingCheck.New) && !isRaised(view, config, region)) {
+      System.out.println(
+          "This order cannot fence, since the life of %s is not raised. If it has old machines, keep them from starting."
+              .formatted(region));
+    }
+    return order(
+        config,
+        region,
+        region
+            + " has formed. Unless an older region lives on, tokens with a `sub` or `jti` and an earlier `iat` are void.");
   }
 
-  /** Waits for the answers that it needs, unless the loss is accepted. */
-  private FormingCheck check(Config config, Region region) throws InterruptedException {
+  private int order(Config config, Region region, String success) throws InterruptedException {
+    var order = new Change.Form(config.topology().replicas(region), acceptsLoss, isUnconfirmed);
+    return options.carryOut(config, region, order, success);
+  }
+
+  private Optional<String> objectionTo(
+      FormingCheck check, ClusterView view, Config config, Region region) {
+    if (check instanceof FormingCheck.New || goesAhead(view, config, region))
+      return Optional.empty();
+    String raise = config.lives().askToRaise(region, usedLife(view, region));
+    if (view.states().stream().anyMatch(it -> it.life() == 0)) {
+      raise +=
+          ". Some replicas run a release that refuses `lives`, so first upgrade them, or add --unconfirmed to go on with no fence";
+    }
+    return Optional.of(
+        switch (check) {
+          case FormingCheck.Lost(var holder) when !acceptsLoss ->
+              "%s has formed before, and %s still holds its events. Start its replicas on their own folders. If those are lost, add --accept-loss: its topics then start again, and every viewer reloads"
+                  .formatted(region, holder);
+          case FormingCheck.Unknown(var silent) when !acceptsLoss ->
+              "cannot tell whether %s has formed before (%s: %s). If it is new, add --accept-loss --unconfirmed"
+                  .formatted(region, silent.id(), silent.error());
+          case FormingCheck.Unknown _ ->
+              raise + ". If the region is new, add --unconfirmed instead";
+          default -> raise;
+        });
+  }
+
+  /** Whether it does not matter that the region may have formed before. */
+  private boolean goesAhead(ClusterView view, Config config, Region region) {
+    return acceptsLoss && (isUnconfirmed || isRaised(view, config, region));
+  }
+
+  private static boolean isRaised(ClusterView view, Config config, Region region) {
+    return config.lives().of(region) > usedLife(view, region);
+  }
+
+  private static int usedLife(ClusterView view, Region region) {
+    return LifeView.highest(view.states(), region.name(), LifeView::logged);
+  }
+
+  /** Waits for the answers that it needs. */
+  private ClusterView survey(Config config, Region region) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + options.timeout().toNanos();
     try (var client = new AdminClient(config)) {
       for (boolean isFirst = true; ; isFirst = false) {
-        var check = FormingCheck.of(client.view(Credentials.forAdmin(config)), region);
-        if (!(check instanceof FormingCheck.Unknown(var silent))
+        var view = client.view(Credentials.forAdmin(config));
+        if (!(FormingCheck.of(view, region) instanceof FormingCheck.Unknown(var silent))
             || acceptsLoss
-            || System.nanoTime() - deadlineNanos > 0) return check;
+            || System.nanoTime() - deadlineNanos > 0) return view;
         if (isFirst) {
           System.out.println(
               Terminal.oneLine(

@@ -8,16 +8,19 @@ import static lantern.node.cli.Terminal.table;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lantern.base.cluster.Lives;
 import lantern.node.admin.BottleneckView;
 import lantern.node.admin.ClusterView;
 import lantern.node.admin.ClusterView.Problem;
 import lantern.node.admin.ClusterView.RegionView;
 import lantern.node.admin.GatewayView.Standing;
+import lantern.node.admin.LifeView;
 import lantern.node.admin.OldMachineView;
 import lantern.node.admin.ReplicaState;
 import lantern.replication.fence.OldMachine.State;
@@ -41,6 +44,7 @@ final class StatusScreen {
             lags(view),
             bottlenecks(view.bottlenecks()),
             view.upgrade().hasFinished() ? "" : Terminal.oneLine(view.upgrade().describe()),
+            lives(view),
             oldMachines(view.oldMachines()),
             note(
                 view,
@@ -161,10 +165,23 @@ final class StatusScreen {
         + "\nRates count compressed events, without headers and control messages.";
   }
 
+  private static String lives(ClusterView view) {
+    var raised =
+        view.regions().stream()
+            .map(
+                it ->
+                    Map.entry(
+                        it.region(), LifeView.highest(view.states(), it.region(), LifeView::known)))
+            .filter(it -> it.getValue() > Lives.FIRST)
+            .map(it -> it.getKey() + " " + it.getValue())
+            .collect(joining(", "));
+    return raised.isEmpty() ? "" : "Lives: " + raised + ".";
+  }
+
   /** One row for each home that was replaced. */
   private static String oldMachines(List<OldMachineView> all) {
     if (all.isEmpty()) return "";
-    var states = List.of(State.FENCED, State.SILENT, State.RUNNING);
+    var states = List.of(State.FENCED, State.RUNNING);
     var rows =
         all.stream()
             .collect(groupingBy(OldMachineView::tenure, LinkedHashMap::new, toList()))

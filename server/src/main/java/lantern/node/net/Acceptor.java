@@ -123,7 +123,7 @@ final class Acceptor {
           if (!channels.isOfCluster(greeting, host)) {
             // It hangs up once it has read this. A close from here could overtake the answer.
             answer(channel, greeting, _ -> _ -> {});
-          } else if (!greeting.isForKnownPurpose() || channels.tenures.refuses(greeting)) {
+          } else if (!greeting.isForKnownPurpose() || channels.lives.refusesCall(greeting)) {
             channel.close();
           } else {
             admit(channel, greeting, isGateway);
@@ -149,7 +149,7 @@ final class Acceptor {
             channels.cluster,
             channels.homes(),
             channels.inForce(),
-            channels.tenures.own().getAsLong());
+            channels.lives.own().get());
     connection.send(answer.encode(), new byte[0]);
     connection.flush();
     return connection;

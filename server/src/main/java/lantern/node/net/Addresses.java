@@ -78,12 +78,6 @@ final class Addresses {
     return fresh.thenApply(_ -> name.last);
   }
 
-  /** Its host and port, as the config file has them. */
-  String asListed(ReplicaId peer) {
-    var address = name(peer).listed;
-    return address.getHostString() + ":" + address.getPort();
-  }
-
   /** Asks anew, for later calls of {@link #last}. */
   void lookUp(ReplicaId peer) {
     name(peer).lookUp();

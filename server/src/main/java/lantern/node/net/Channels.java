@@ -38,7 +38,7 @@ final class Channels {
       new RecentRefusals<>(NetworkReport.Stranger::advice);
   final Releases releases = new Releases();
   final NearLosses nearLosses = new NearLosses();
-  volatile TenureCheck tenures = TenureCheck.NONE;
+  volatile LifeCheck lives = LifeCheck.NONE;
   private final Topology topology;
   private final ReplicaId self;
   private final List<Connection> unflushed = new ArrayList<>();
@@ -91,7 +91,7 @@ final class Channels {
 
   /** Passes a peer's frames on for as long as its release and its home allow. */
   Consumer<ByteBuffer> guard(Greeting peer, Connection connection, Consumer<ByteBuffer> frames) {
-    return releases.guard(peer, connection, tenures.guard(peer, connection, frames));
+    return releases.guard(peer, connection, lives.guard(peer, connection, frames));
   }
 
   void greetWith(long inForceDigest) {

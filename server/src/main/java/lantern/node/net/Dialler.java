@@ -81,7 +81,7 @@ final class Dialler {
             purpose,
             channels.homes(),
             channels.inForce(),
-            channels.tenures.own().getAsLong());
+            channels.lives.own().get());
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(
         ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));

@@ -7,6 +7,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Service;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.replication.history.ShownLife;
 
 /**
  * The first frame from each end of a connection, the dialler's first. Up to the two names it is the
@@ -16,7 +17,7 @@ import lantern.base.peer.WireWriter;
  * @param purpose {@link #DATAGRAMS}, {@link #IN_FORCE}, or one more than the place of a {@link
  *     Service}
  * @param inForce the digest of what the sender has in force. Empty up to 0.6.0.
- * @param tenure that of the sender's folder, or 0. It is sent only after a digest.
+ * @param life that of the sender's folder. It is sent only after a digest.
  */
 record Greeting(
     Range levels,
@@ -26,9 +27,17 @@ record Greeting(
     long purpose,
     HomeSizes homes,
     OptionalLong inForce,
-    long tenure) {
+    ShownLife life) {
   Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose) {
-    this(levels, from, to, cluster, purpose, HomeSizes.UNSTATED, OptionalLong.empty(), 0);
+    this(
+        levels,
+        from,
+        to,
+        cluster,
+        purpose,
+        HomeSizes.UNSTATED,
+        OptionalLong.empty(),
+        ShownLife.FIRST);
   }
 
   /**
@@ -111,8 +120,8 @@ record Greeting(
       String ownCluster,
       HomeSizes ownHomes,
       OptionalLong ownInForce,
-      long ownTenure) {
-    return new Greeting(own, self, from, ownCluster, purpose, ownHomes, ownInForce, ownTenure);
+      ShownLife ownLife) {
+    return new Greeting(own, self, from, ownCluster, purpose, ownHomes, ownInForce, ownLife);
   }
 
   byte[] encode() {
@@ -121,7 +130,7 @@ record Greeting(
     // Four retired fields, which 0.7.0 still reads: a number, two texts and a list.
     out.int64(0).text("").text("").packed(List.<Integer>of(), out::int32);
     homes.write(out.number(levels.newest));
-    inForce.ifPresent(digest -> out.int64(digest).int64(tenure));
+    inForce.ifPresent(digest -> life.write(out.int64(digest)));
     return out.toBytes();
   }
 
@@ -143,8 +152,7 @@ record Greeting(
     var levels = new Range(floor, in.hasMore() ? in.count() : floor);
     var homes = in.hasMore() ? HomeSizes.read(in) : HomeSizes.UNSTATED;
     var inForce = in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty();
-    return new Greeting(
-        levels, from, to, cluster, purpose, homes, inForce, in.hasMore() ? in.int64() : 0);
+    return new Greeting(levels, from, to, cluster, purpose, homes, inForce, ShownLife.read(in));
   }
 
   /** A name ends up in logs and on operators' terminals. */

@@ -1,18 +1,20 @@
 package lantern.node.net;
 
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lantern.base.access.PeerTls;
@@ -20,10 +22,12 @@ import lantern.base.cluster.Levels;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
+import lantern.base.config.Notation;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.Service;
+import lantern.replication.history.ShownLife;
 
 /** The peer port: links over TCP, and datagrams over UDP. Use it on its loop, except to listen. */
 public final class PeerNetwork implements Network {
@@ -43,6 +47,7 @@ public final class PeerNetwork implements Network {
   private final Dialler dialler;
   private final Acceptor acceptor;
   private final DatagramNetwork datagrams;
+  private volatile Map<ReplicaId, List<String>> listedAt;
   private volatile List<PeerNetwork> forGateways = List.of();
   private volatile Supplier<byte[]> inForce = () -> new byte[0];
 
@@ -61,6 +66,7 @@ public final class PeerNetwork implements Network {
     this.inbox = inbox;
     this.topology = config.topology();
     this.book = book;
+    this.listedAt = addressesIn(config);
     this.channels = new Channels(tls, config.cluster(), topology, self);
     this.addresses =
         new Addresses(config.replicas(), InetAddress::getByName, book, System::nanoTime);
@@ -73,6 +79,7 @@ public final class PeerNetwork implements Network {
   public void adopt(Config config) {
     config.replicas().forEach(replica -> book.alsoKeep(replica.peer().getHostString()));
     addresses.list(config.replicas());
+    listedAt = addressesIn(config);
     topology.become(config.topology(), System.nanoTime());
   }
 
@@ -103,9 +110,9 @@ public final class PeerNetwork implements Network {
     forGateways.forEach(network -> network.judgeReleasesBy(levels));
   }
 
-  /** See {@link TenureCheck}. Call it before it listens. */
-  public void judgeTenuresBy(LongSupplier own, BiPredicate<ReplicaId, Long> isShunned) {
-    channels.tenures = new TenureCheck(own, isShunned);
+  /** See {@link LifeCheck}. Call it before it listens. */
+  public void judgeLivesBy(Supplier<ShownLife> own, BiPredicate<ReplicaId, ShownLife> isRefused) {
+    channels.lives = new LifeCheck(own, isRefused);
   }
 
   /** Call it off the loop. */
@@ -127,8 +134,17 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
-  public String addressOf(ReplicaId peer) {
-    return addresses.asListed(peer);
+  public List<String> addressesOf(ReplicaId id) {
+    return listedAt.getOrDefault(id, List.of());
+  }
+
+  /** Regions may reach a peer port through proxies, so either address may be the one they share. */
+  private static Map<ReplicaId, List<String>> addressesIn(Config config) {
+    return config.replicas().stream()
+        .collect(
+            toUnmodifiableMap(
+                Config.Replica::id,
+                it -> Stream.of(it.peer(), it.admin()).map(Notation::hostAndPort).toList()));
   }
 
   public Datagrams datagrams() {

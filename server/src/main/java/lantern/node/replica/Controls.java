@@ -29,8 +29,10 @@ public interface Controls {
      *
      * @param replicas the region's, which the replica's own config file must list too
      * @param acceptsLoss go on even if another region holds lanes of this home
+     * @param isUnconfirmed go on, or let a restore go on, with no word from another region
      */
-    record Form(List<ReplicaId> replicas, boolean acceptsLoss) implements Change {}
+    record Form(List<ReplicaId> replicas, boolean acceptsLoss, boolean isUnconfirmed)
+        implements Change {}
 
     record Add(ReplicaId id) implements Change {}
 

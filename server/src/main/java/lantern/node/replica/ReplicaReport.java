@@ -7,6 +7,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Room;
 import lantern.replication.consensus.GroupReport;
+import lantern.replication.fence.HomeLife;
 import lantern.replication.fence.OldMachine;
 import lantern.replication.health.Stall;
 import lantern.replication.relay.state.RelayReport;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param detouredHomes those that it publishes to through a neighbour
  * @param heldHomes those of whose lanes it holds a committed entry
  * @param eventsApplied for each home, since the process started
- * @param oldMachines those of replaced homes, as far as it knows
+ * @param life that of its folder
+ * @param lives of the homes that may be past their first
+ * @param oldMachines those of replaced homes that are in touch with it
  */
 public record ReplicaReport(
     ReplicaId id,
@@ -36,6 +39,8 @@ public record ReplicaReport(
     UpgradeReport upgrade,
     List<Region> heldHomes,
     Map<Region, Long> eventsApplied,
+    int life,
+    List<HomeLife> lives,
     List<OldMachine> oldMachines) {
 
   /** Why a rolling restart should not yet go on from this replica to the next. */

@@ -106,12 +106,12 @@ final class DivergentLogs {
     for (var id : host.neighbours) introduce(id, nowNanos);
   }
 
-  /** An old machine may have called before this replica knew that its home was replaced. */
+  /** An old machine may have called before this replica knew that 0.8.0 had replaced it. */
   private void forgetReplacedRivals() {
     for (var id : List.copyOf(rivals)) {
       if (!(heard.get(id) instanceof Heard(_, var theirs)) || current(id).isPresent()) continue;
       var tenure = Tenure.UNNAMED.orElseThatOf(theirs.lineage(), group.lane.id().home());
-      if (theirs.lineage().root().equals(ownLineage().root()) || !host.fence.shuns(id, tenure.id()))
+      if (theirs.lineage().root().equals(ownLineage().root()) || !host.fence.hasEnded(tenure.id()))
         continue;
       heard.remove(id);
       rivals.remove(id);
@@ -291,7 +291,7 @@ final class DivergentLogs {
   }
 
   private boolean isBarred() {
-    return host.fence.barsLeading(group.tenure().id());
+    return host.fence.isFenced();
   }
 
   /**

@@ -12,6 +12,7 @@ import lantern.base.log.Lane;
 import lantern.replication.history.Lineage;
 import lantern.replication.history.Mandate;
 import lantern.replication.history.Mandates;
+import lantern.replication.history.ShownLife;
 
 /**
  * Holds a home replica's word against the voters that this replica's copy of the lane gives that
@@ -72,13 +73,13 @@ final class Electorates implements Mandates {
   }
 
   @Override
-  public long ownTenure() {
-    return host.tenures.ownId();
+  public ShownLife ownLife() {
+    return host.fence.shown();
   }
 
   @Override
-  public boolean shuns(ReplicaId speaker, long tenure) {
-    return host.fence.shuns(speaker, tenure);
+  public boolean refuses(ReplicaId speaker, ShownLife life) {
+    return host.fence.refuses(speaker, life);
   }
 
   @Override

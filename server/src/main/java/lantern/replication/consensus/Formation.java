@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import lantern.base.cluster.Lives;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.history.Lineage;
-import lantern.replication.history.Tenure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,8 @@ final class Formation {
   private static final System.Logger LOG = System.getLogger(Formation.class.getName());
   private static final String COMMAND = "`lantern form --config FILE`";
 
-  private record Order(List<ReplicaId> replicas, boolean acceptsLoss, long untilNanos) {}
+  private record Order(
+      List<ReplicaId> replicas, boolean acceptsLoss, boolean isUnconfirmed, long untilNanos) {}
 
   private final GroupContext host;
   private final List<Group> groups = new ArrayList<>();
@@ -65,8 +66,10 @@ final class Formation {
    * Gives the reason if the order is refused. It does nothing where a replica has a log.
    *
    * @param replicas the region's, by the operator's config file
+   * @param isUnconfirmed the home may begin with no word from another region, and with no fence
    */
-  Optional<String> order(List<ReplicaId> replicas, boolean acceptsLoss, long untilNanos) {
+  Optional<String> order(
+      List<ReplicaId> replicas, boolean acceptsLoss, boolean isUnconfirmed, long untilNanos) {
     var home = first().lane.id().home();
     if (!areTheListed(replicas)) {
       return Optional.of(
@@ -76,8 +79,13 @@ final class Formation {
     if (!host.goneOnWithout.isEmpty()) {
       return first().rivals.trouble().map(why -> host.self + ": " + why);
     }
-    order = new Order(replicas, acceptsLoss, untilNanos);
-    if (acceptsLoss || !areAllEmpty() || !isHeldElsewhere()) return Optional.empty();
+    order = new Order(replicas, acceptsLoss, isUnconfirmed, untilNanos);
+    if (isUnconfirmed) host.fence.waiveConfirmation(untilNanos);
+    if (!areAllEmpty() || !isRefused(order)) return Optional.empty();
+    if (acceptsLoss) {
+      int used = Math.max(host.topology.life(home), host.fence.copiedElsewhere());
+      return Optional.of(host.topology.lives().askToRaise(home, used));
+    }
     return Optional.of(
         "%s has formed before, and another region still holds its events. Start its replicas on their own folders. If those are lost, add --accept-loss: its topics then start again, and every viewer reloads"
             .formatted(home));
@@ -106,13 +114,23 @@ final class Formation {
     isOrderCleared =
         isUnformed
             && order != null
-            && (order.acceptsLoss
-                ? host.fence.hasAsked()
-                : host.witnesses.ask(nowNanos) && !isHeldElsewhere());
+            && (goesByWitnesses(order) ? host.witnesses.ask(nowNanos) : host.fence.hasAsked())
+            && !isRefused(order);
     if (isUnformed && !hasAskedForOrder && !isOrdered() && host.goneOnWithout.isEmpty()) {
       hasAskedForOrder = true;
       LOG.log(System.Logger.Level.WARNING, askForOrder());
     }
+  }
+
+  /** A loss is accepted only with a new life, which fences the old machines, or with no fence. */
+  private boolean goesByWitnesses(Order order) {
+    return !order.acceptsLoss
+        || (!order.isUnconfirmed && host.fence.shown().number() == Lives.FIRST);
+  }
+
+  private boolean isRefused(Order order) {
+    if (goesByWitnesses(order)) return isHeldElsewhere();
+    return !order.isUnconfirmed && host.fence.copiedElsewhere() >= host.fence.shown().number();
   }
 
   /** Whether a lane that is empty here may stand for election, and so write a first entry. */
@@ -122,20 +140,15 @@ final class Formation {
   }
 
   /** The voters, the root and the tenure that a new lane starts with. */
-  Configuration seedOfNewLane(long nowNanos) {
-    return working().map(Formation::seedBeside).orElseGet(() -> seedOfNewHome(nowNanos));
+  Configuration seedOfNewLane() {
+    return working()
+        .map(Formation::seedBeside)
+        .orElseGet(() -> Configuration.seed(listed(), Lineage.rootedAt(host.drawName())));
   }
 
   private static Configuration seedBeside(Group working) {
     var committed = Configuration.committedIn(working.lane);
     return Configuration.seed(committed.ids(), rootOf(working)).with(committed.tenure());
-  }
-
-  private Configuration seedOfNewHome(long nowNanos) {
-    long root = host.drawName();
-    var seed = Configuration.seed(listed(), Lineage.rootedAt(root));
-    if (order == null || !order.acceptsLoss) return seed;
-    return seed.with(new Tenure(root, true, host.fence.takenForThisHome(nowNanos)));
   }
 
   /** Those of the lanes that have entries here. */
@@ -178,6 +191,7 @@ final class Formation {
   Optional<String> trouble(List<ReplicaId> away) {
     var unusable = groups.stream().filter(it -> it.lane.isLastResort()).toList();
     if (away.isEmpty() && !unusable.isEmpty()) return Optional.of(askToStartOver(unusable));
+    if (away.isEmpty() && !host.fence.mayBegin()) return host.fence.trouble();
     if (isOrdered() || isAnyLogInReach()) return Optional.empty();
     if (away.isEmpty()) return Optional.of(askForOrder());
     return Optional.of(
@@ -198,9 +212,8 @@ final class Formation {
         .formatted(first().lane.id().home(), COMMAND);
   }
 
-  /** An order that was refused for want of {@code acceptsLoss} does not count. */
   private boolean isOrdered() {
-    return isWaived() || (order != null && (order.acceptsLoss || !isHeldElsewhere()));
+    return isWaived() || (order != null && !isRefused(order));
   }
 
   private Optional<Group> working() {

@@ -11,7 +11,7 @@ import lantern.replication.fence.Fence;
 import lantern.replication.fence.Holding;
 import lantern.replication.history.Tenure;
 
-/** Reads the tenures in this replica's lanes for the {@link Fence}, and renews its own home's. */
+/** Reads this replica's lanes for the {@link Fence}. */
 final class Tenures implements Fence.Logs {
   /** A home that has committed within this time counts as working. */
   private static final long WORKS_NANOS = SECONDS.toNanos(3);
@@ -34,17 +34,15 @@ final class Tenures implements Fence.Logs {
     boolean works =
         !group.rivals.isStray()
             && group.lane.workingAtNanos().stream().anyMatch(at -> nowNanos - at < WORKS_NANOS);
+    // The lanes of a restored home enter its new life one by one.
+    int life = groups.stream().mapToInt(it -> it.tenure().life()).max().orElseThrow();
+    var tenure = group.tenure();
     return new Holding(
-        group.tenure(),
+        new Tenure(tenure.id(), tenure.isOrdered(), tenure.predecessors(), life),
         group.log.last().epoch(),
         group.configuration().ids(),
         works,
         group.incarnation().isSuspect());
-  }
-
-  /** As of this moment, or 0 while no lane has an entry. */
-  long ownId() {
-    return first().map(it -> it.tenure().id()).orElse(0L);
   }
 
   @Override
@@ -54,18 +52,6 @@ final class Tenures implements Fence.Logs {
         return Configuration.committedIn(lane).tenureOf(home);
     }
     return Tenure.UNNAMED;
-  }
-
-  /**
-   * The tenure that a lane's leader must start, if its own has been replaced. Only a restored home
-   * that was taken back has such a leader. Its first lane draws one, and the others follow.
-   */
-  Optional<Tenure> renewal(Group group) {
-    if (!host.fence.isReplaced(group.tenure().id())) return Optional.empty();
-    var first = first().orElse(group);
-    if (first.equals(group)) return Optional.of(Tenure.plain(host.drawName()));
-    return Optional.of(first.tenure())
-        .filter(it -> first.isConfigurationCommitted() && !host.fence.isReplaced(it.id()));
   }
 
   private Optional<Group> first() {

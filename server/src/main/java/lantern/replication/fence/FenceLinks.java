@@ -2,7 +2,6 @@ package lantern.replication.fence;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -50,24 +48,12 @@ final class FenceLinks {
     /** The region that was dialled. Null if the other end dialled. */
     final @Nullable Region dialled;
 
-    /** See {@link FenceMessage#inYourPlace}. */
-    final long inItsPlace;
-
-    /** Those of the dialled region, as the config file gave them then. */
-    final Map<ReplicaId, String> addresses;
-
     @Nullable FenceMessage heard;
     private @Nullable FenceMessage told;
 
-    /** Since it was dialled, another call has found a new tenure. Its answer may be the older. */
-    boolean isOvertaken;
-
-    private Call(
-        Link link, @Nullable Region dialled, long inItsPlace, Map<ReplicaId, String> addresses) {
+    private Call(Link link, @Nullable Region dialled) {
       this.link = link;
       this.dialled = dialled;
-      this.inItsPlace = inItsPlace;
-      this.addresses = addresses;
     }
 
     boolean isAnswering(long nowNanos) {
@@ -91,7 +77,6 @@ final class FenceLinks {
   private final Topology topology;
   private final Network network;
   private final RandomGenerator random;
-  private final ToLongFunction<ReplicaId> inPlaceOf;
   private final Map<Region, Rota> rotas = new LinkedHashMap<>();
 
   /** The oldest first. */
@@ -100,21 +85,12 @@ final class FenceLinks {
   /** The calls that have yet to carry this replica's first message. */
   private final List<Call> ungreeted = new ArrayList<>();
 
-  private long probeAtNanos;
-
   FenceLinks(
-      ReplicaId self,
-      Topology topology,
-      Network network,
-      RandomGenerator random,
-      ToLongFunction<ReplicaId> inPlaceOf,
-      long nowNanos) {
+      ReplicaId self, Topology topology, Network network, RandomGenerator random, long nowNanos) {
     this.self = self;
     this.topology = topology;
     this.network = network;
     this.random = random;
-    this.inPlaceOf = inPlaceOf;
-    this.probeAtNanos = nowNanos;
     topology.follow(this::relist, nowNanos);
   }
 
@@ -139,13 +115,9 @@ final class FenceLinks {
       link.close();
       return Optional.empty();
     }
-    var call = calls.computeIfAbsent(link, _ -> new Call(link, null, 0, Map.of()));
+    var call = calls.computeIfAbsent(link, _ -> new Call(link, null));
     call.heard = message;
     return Optional.of(call);
-  }
-
-  void noteFoundBy(Call finder, Region region) {
-    for (var call : to(region)) call.isOvertaken |= !call.equals(finder);
   }
 
   List<Call> answering(long nowNanos) {
@@ -162,17 +134,10 @@ final class FenceLinks {
                 it.getValue().dials >= it.getValue().replicas.size() && to(it.getKey()).isEmpty());
   }
 
-  /** Dials one that has called, to learn who is at the address that is listed for it. */
-  void probeOneOf(List<ReplicaId> callers, long nowNanos) {
-    if (callers.isEmpty() || nowNanos - probeAtNanos < 0) return;
-    probeAtNanos = nowNanos + REDIAL_NANOS;
-    dial(callers.get(random.nextInt(callers.size())));
-  }
-
   /**
-   * @param isSound whether a replica that says this is worth staying with
+   * @param isSound whether a replica that has answered is worth staying with
    */
-  void tick(Predicate<FenceMessage> isSound, long nowNanos) {
+  void tick(Predicate<Call> isSound, long nowNanos) {
     for (var link : calls.keySet()) {
       if (link.silenceNanos(nowNanos) > GIVE_UP_NANOS) link.close();
       link.keepAlive(KEEP_ALIVE_NANOS, nowNanos);
@@ -181,9 +146,9 @@ final class FenceLinks {
     rotas.forEach((region, rota) -> tick(to(region), rota, isSound, nowNanos));
   }
 
-  private void tick(List<Call> open, Rota rota, Predicate<FenceMessage> isSound, long nowNanos) {
+  private void tick(List<Call> open, Rota rota, Predicate<Call> isSound, long nowNanos) {
     var answered = open.stream().filter(it -> it.isAnswering(nowNanos)).toList();
-    var sound = answered.stream().filter(it -> it.heard != null && isSound.test(it.heard)).toList();
+    var sound = answered.stream().filter(isSound).toList();
     if (!sound.isEmpty()) {
       for (var call : open) {
         if (call.heard != null && !call.equals(sound.getLast())) call.link.close();
@@ -198,18 +163,9 @@ final class FenceLinks {
   }
 
   private void dial(ReplicaId id) {
-    var region = topology.regionOf(id);
-    var addresses = addressesIn(region);
-    long inItsPlace = inPlaceOf.applyAsLong(id);
-    var link = network.dial(id, Service.FENCE);
-    // Another thread may have taken up a new file meanwhile.
-    if (!addresses.equals(addressesIn(region))) link.close();
-    calls.put(link, new Call(link, region, inItsPlace, addresses));
-    ungreeted.add(calls.get(link));
-  }
-
-  Map<ReplicaId, String> addressesIn(Region region) {
-    return topology.replicas(region).stream().collect(toMap(id -> id, network::addressOf));
+    var call = new Call(network.dial(id, Service.FENCE), topology.regionOf(id));
+    calls.put(call.link, call);
+    ungreeted.add(call);
   }
 
   private List<Call> to(Region region) {

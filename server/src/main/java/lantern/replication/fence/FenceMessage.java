@@ -1,67 +1,86 @@
 package lantern.replication.fence;
 
 import java.util.List;
+import lantern.base.cluster.Lives;
 import lantern.base.cluster.Region;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.replication.history.Tenure;
 
 /**
- * All that one end of a link has to say. It is sent first, and again whenever it changes.
+ * All that one end of a link has to say. It is sent first, and again whenever it changes. Release
+ * 0.8.0 sends and reads it only up to {@code former}.
  *
  * @param isFenced the sender's fence is on its disk
- * @param isExempt its tenure was replaced, but it has been {@linkplain Fence taken back}
- * @param standsAside it has stopped for a {@code successor}
- * @param isCopy see {@link Footing#isCopy}
- * @param yours the tenure that the sender takes for the receiver's home, or 0
- * @param successor an ordered tenure that was found where the sender's config file lists the
- *     receiver's home, or 0
- * @param inYourPlace the tenure that the sender had found in the receiver's place before it
- *     dialled. 0 if there was none, or if the receiver dialled.
- * @param heirs see {@link FenceMemory#heirs}
+ * @param yours for 0.8.0: the tenure in the sender's copy of the receiver's home, or 0
+ * @param successor for 0.8.0: the heir that works where the sender lists that home, or 0
+ * @param life that of the sender's folder, or {@link #UNNUMBERED}
+ * @param hasBegun it is not fenced, and its life is confirmed or in its log
+ * @param lives of the homes for which it has any number above 1
+ * @param yourAddresses where the sender's config file lists the receiver
  */
 record FenceMessage(
     Region home,
     Holding holding,
     boolean isFenced,
-    boolean isExempt,
-    boolean standsAside,
-    boolean isCopy,
     long yours,
     long successor,
-    long inYourPlace,
-    List<Sighting> replaced,
-    List<Sighting> heirs) {
+    FormerFence former,
+    int life,
+    boolean isConfirmed,
+    boolean hasBegun,
+    List<HomeLife> lives,
+    List<String> yourAddresses) {
+  /** The sender runs 0.8.0. */
+  static final int UNNUMBERED = 0;
 
   long tenure() {
     return holding.tenure().id();
   }
 
-  /** Whether the sender would be taken back in a new home's place, alone or beside that home. */
-  boolean mayBeTakenBack() {
-    return isCopy || holding.isSuspect();
+  int lifeOrFirst() {
+    return Math.max(life, Lives.FIRST);
+  }
+
+  HomeLife on(Region region) {
+    return lives.stream()
+        .filter(it -> it.home().equals(region))
+        .findAny()
+        .orElse(HomeLife.first(region));
   }
 
   static FenceMessage decode(WireReader in) {
     in.kind(1);
+    var home = new Region(in.text());
+    var holding = Holding.read(in);
+    boolean isFenced = in.flag();
+    for (int retired = 0; retired < 3; retired++) in.flag();
+    long yours = in.int64();
+    long successor = in.int64();
+    in.int64();
+    var former = FormerFence.read(in);
+    boolean isNumbered = in.hasMore();
     return new FenceMessage(
-        new Region(in.text()),
-        Holding.read(in),
-        in.flag(),
-        in.flag(),
-        in.flag(),
-        in.flag(),
-        in.int64(),
-        in.int64(),
-        in.int64(),
-        in.list(() -> Sighting.read(in)),
-        in.list(() -> Sighting.read(in)));
+        home,
+        holding,
+        isFenced,
+        yours,
+        successor,
+        former,
+        isNumbered ? Tenure.readLife(in) : UNNUMBERED,
+        !isNumbered || in.flag(),
+        isNumbered && in.flag(),
+        isNumbered ? in.list(() -> HomeLife.read(in)) : List.of(),
+        isNumbered ? in.packed(in::text) : List.of());
   }
 
   byte[] encode() {
     var out = new WireWriter().number(0).text(home.name());
     holding.write(out);
-    out.flag(isFenced).flag(isExempt).flag(standsAside).flag(isCopy);
-    out.int64(yours).int64(successor).int64(inYourPlace);
-    return out.list(replaced, it -> it.write(out)).list(heirs, it -> it.write(out)).toBytes();
+    // Three retired flags and a retired number, which 0.8.0 still reads.
+    out.flag(isFenced).flag(false).flag(false).flag(false);
+    former.write(out.int64(yours).int64(successor).int64(0));
+    out.number(life).flag(isConfirmed).flag(hasBegun);
+    return out.list(lives, it -> it.write(out)).packed(yourAddresses, out::text).toBytes();
   }
 }

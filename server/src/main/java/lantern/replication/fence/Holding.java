@@ -1,7 +1,6 @@
 package lantern.replication.fence;
 
 import java.util.List;
-import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
@@ -9,7 +8,8 @@ import lantern.base.topic.Epoch;
 import lantern.replication.history.Tenure;
 
 /**
- * The history of its own home that a replica's folder holds.
+ * The history of its own home that a replica's folder holds. Only peers of 0.8.0 use its epoch and
+ * voters.
  *
  * @param works the home has just committed, as this replica sees it
  * @param isSuspect the folder is known to be a copy, or cut short
@@ -19,8 +19,8 @@ public record Holding(
   public static final Holding EMPTY =
       new Holding(Tenure.UNNAMED, Epoch.NONE, List.of(), false, true);
 
-  Sighting asSighting(Region home) {
-    return new Sighting(home, tenure.id(), epoch, voters, List.of());
+  boolean isEmpty() {
+    return tenure.id() == 0;
   }
 
   static Holding read(WireReader in) {
@@ -29,7 +29,7 @@ public record Holding(
             new Holding(
                 Tenure.read(in),
                 new Epoch(in.int64()),
-                Sighting.readIds(in),
+                in.packed(() -> new ReplicaId(in.text())),
                 in.flag(),
                 in.flag()));
   }
@@ -37,8 +37,8 @@ public record Holding(
   void write(WireWriter out) {
     out.nested(
         () -> {
-          tenure.write(out);
-          Sighting.writeIds(voters, out.int64(epoch.value()));
+          tenure.inLife(tenure.life()).write(out);
+          out.int64(epoch.value()).packed(voters, id -> out.text(id.name()));
           out.flag(works).flag(isSuspect);
         });
   }

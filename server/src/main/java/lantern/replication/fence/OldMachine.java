@@ -3,14 +3,12 @@ package lantern.replication.fence;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 
-/** A replica of a home that has been replaced. A new machine may have the same id. */
+/** A running replica of a home that has been replaced. A new machine may have the same id. */
 public record OldMachine(Region home, long tenure, ReplicaId id, State state) {
   /** Where reports differ, the later one here counts. */
   public enum State {
-    /** It has not been heard since. It may be off, or cut off and serving its own clients. */
-    SILENT,
     FENCED,
-    /** It is heard, and its fence is not on its disk. */
+    /** Its fence is not on its disk. */
     RUNNING
   }
 }

@@ -1,5 +1,5 @@
 /**
- * Remembers which homes were replaced, and stops the machines that still hold one.
+ * Knows which life each home is in, and stops the machines that hold an earlier one.
  *
  * <p>Runs on the core thread. Uses {@code history} and {@code peer}; touches no socket, file or
  * clock.

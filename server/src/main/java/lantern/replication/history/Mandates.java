@@ -11,11 +11,10 @@ public interface Mandates {
   /** Whether a replica of another region may be believed about that lane of its home. */
   boolean accepts(ReplicaId speaker, int lane, Mandate mandate);
 
-  /** The id of this replica's {@link Tenure}, or 0. */
-  long ownTenure();
+  ShownLife ownLife();
 
-  /** Whether what is passed to a replica of that tenure would be lost to its home. */
-  boolean shuns(ReplicaId speaker, long tenure);
+  /** Whether what is passed to a replica of that life would be lost to its home. */
+  boolean refuses(ReplicaId speaker, ShownLife life);
 
   /**
    * Learns from a replica of another region that has just seen its home commit.

@@ -19,6 +19,7 @@ import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.replication.history.Mandate;
 import lantern.replication.history.Mandates;
+import lantern.replication.history.ShownLife;
 import lantern.replication.publish.PublishMessage.Credentials;
 import lantern.replication.publish.PublishMessage.Status;
 import lantern.replication.wan.Wan;
@@ -45,7 +46,7 @@ final class Partners {
     /** Those that it had shown when it last said that its home commits. */
     List<Mandate> workingMandates = List.of();
 
-    long tenure;
+    @Nullable ShownLife life;
     long inTouchAtNanos;
     long dialledAtNanos;
 
@@ -136,14 +137,15 @@ final class Partners {
     for (var partner : partners) {
       if (partner.tunnel == null || !partner.tunnel.link.equals(link)) continue;
       partner.mandates = shown;
-      partner.tenure = credentials.tenure();
+      partner.life = credentials.life();
       closeIfShunned(partner);
     }
   }
 
   /** Links are judged too, but a tunnel may pass through a region that knows less. */
   private void closeIfShunned(Partner partner) {
-    if (partner.tunnel == null || !mandates.shuns(partner.tunnel.peer(), partner.tenure)) return;
+    if (partner.tunnel == null || partner.life == null) return;
+    if (!mandates.refuses(partner.tunnel.peer(), partner.life)) return;
     partner.status = Status.OUT_OF_TOUCH;
     partner.tunnel.close();
   }
@@ -225,7 +227,7 @@ final class Partners {
     if (!beats && status == told) return;
     told = status;
     var lanes = IntStream.range(0, topology.laneCounts().of(region));
-    var own = new Credentials(lanes.mapToObj(mandates::own).toList(), mandates.ownTenure());
+    var own = new Credentials(lanes.mapToObj(mandates::own).toList(), mandates.ownLife());
     shownOn.keySet().retainAll(tunnels.accepted());
     for (var tunnel : tunnels.accepted()) {
       if (!tunnel.link.isUp()) continue;
@@ -264,7 +266,7 @@ final class Partners {
     partner.status = Status.OUT_OF_TOUCH;
     partner.mandates = List.of();
     partner.workingMandates = List.of();
-    partner.tenure = 0;
+    partner.life = null;
     partner.dialledAtNanos = nowNanos;
     partner.inTouchAtNanos = nowNanos;
     paths.watch(peer, nowNanos);

@@ -14,6 +14,7 @@ import lantern.base.peer.WireWriter;
 import lantern.base.seal.SealAnswer;
 import lantern.base.seal.SealQuestion;
 import lantern.replication.history.Mandate;
+import lantern.replication.history.ShownLife;
 
 /** What replicas say to each other about publishes, over a link or a tunnel. */
 sealed interface PublishMessage {
@@ -40,10 +41,8 @@ sealed interface PublishMessage {
   /**
    * Before the first {@link Status}, and on a change: the sender's mandate for each lane of its
    * home.
-   *
-   * @param tenure that of the sender's folder. 0 if that is empty, and up to 0.7.0.
    */
-  record Credentials(List<Mandate> mandates, long tenure) implements PublishMessage {}
+  record Credentials(List<Mandate> mandates, ShownLife life) implements PublishMessage {}
 
   /** With no outcomes: the sender has no way for that proposal, and stored nothing. */
   record Reply(long id, List<Outcome> outcomes) implements PublishMessage {}
@@ -80,7 +79,7 @@ sealed interface PublishMessage {
           out.number(2).number(m.id).list(m.outcomes, outcome -> PublishCodec.write(outcome, out));
       case Ways m -> out.number(3).list(m.ways, way -> write(way, out)).flag(m.sick);
       case Credentials m ->
-          out.number(4).list(m.mandates, mandate -> mandate.write(out)).int64(m.tenure);
+          m.life.write(out.number(4).list(m.mandates, mandate -> mandate.write(out)));
       case AskSeals m -> m.question.write(out.number(5));
       case GiveSeals m -> m.answer.write(out.number(6));
       case Testify m ->
@@ -100,7 +99,7 @@ sealed interface PublishMessage {
               in.list(() -> PublishCodec.readDraft(in)));
       case 2 -> new Reply(in.count(), in.list(() -> PublishCodec.readOutcome(in)));
       case 3 -> new Ways(in.list(() -> readWay(in)), in.flag());
-      case 4 -> new Credentials(in.list(() -> Mandate.read(in)), in.hasMore() ? in.int64() : 0);
+      case 4 -> new Credentials(in.list(() -> Mandate.read(in)), ShownLife.read(in));
       case 5 -> new AskSeals(SealQuestion.read(in));
       case 6 -> new GiveSeals(SealAnswer.read(in));
       default ->

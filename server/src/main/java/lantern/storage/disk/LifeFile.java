@@ -1,0 +1,108 @@
+package lantern.storage.disk;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import lantern.base.cluster.FolderLife;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+
+/**
+ * Keeps a folder's {@link FolderLife}. It is stored twice, so that either copy may be damaged. A
+ * folder in its first life has neither until it is fenced.
+ */
+final class LifeFile implements FolderLife.Store {
+  private static final List<String> FILES = List.of("life", "life.copy");
+  private static final String UNNAMED = "life.new";
+  private static final int BODY_BYTES = 3 * Integer.BYTES;
+
+  private final Volume volume;
+  private final boolean wasCopy;
+  private final Runnable wakeWriter;
+  private volatile FolderLife stored = FolderLife.FIRST;
+  private volatile FolderLife wanted = FolderLife.FIRST;
+  private volatile boolean isFlawed;
+
+  /**
+   * Throws if it cannot be read, since an old machine would then pass for a sound one.
+   *
+   * @param isMarked the operator has said which life it is, so damage does not matter
+   */
+  LifeFile(Volume volume, boolean wasCopy, boolean isMarked, Runnable wakeWriter)
+      throws IOException {
+    this.volume = volume;
+    this.wasCopy = wasCopy;
+    this.wakeWriter = wakeWriter;
+    if (volume.list().stream().noneMatch(FILES::contains)) return;
+    var first = read(FILES.getFirst());
+    var second = read(FILES.getLast());
+    isFlawed = first.isEmpty() || !first.equals(second);
+    if (first.isEmpty() && second.isEmpty() && !isMarked) {
+      throw new IOException(
+          "its file `life` is damaged, so it may hold a home that was replaced. Start this replica on an empty folder. If its home has no other copy, mark it as restored");
+    }
+    stored = wanted = first.or(() -> second).orElse(FolderLife.FIRST);
+  }
+
+  /**
+   * Gives the folder the config file's life, if it may take one. Call it before a mark is removed.
+   */
+  void claim(Region home, Topology file, boolean isMarked, boolean hasEntries) throws IOException {
+    int life = file.life(home);
+    if (isMarked || (!hasEntries && life != stored.number())) {
+      wanted = stored.taking(life);
+      if (isDue()) store();
+    } else if (stored.number() > life) {
+      throw new IOException(
+          "it holds life %d of %s, and the config file says %d. Give this replica today's file, with `%s`. If the folder is from a drill, use an empty one"
+              .formatted(
+                  stored.number(), home, life, file.lives().with(home, stored.number()).line()));
+    }
+  }
+
+  @Override
+  public FolderLife kept() {
+    return stored;
+  }
+
+  @Override
+  public void keep(FolderLife next) {
+    wanted = next;
+    wakeWriter.run();
+  }
+
+  @Override
+  public boolean wasCopy() {
+    return wasCopy;
+  }
+
+  boolean isDue() {
+    return isFlawed || !wanted.equals(stored);
+  }
+
+  synchronized void store() throws IOException {
+    var life = wanted;
+    var bytes =
+        Envelope.wrap(
+            BODY_BYTES,
+            out ->
+                out.putInt(life.number())
+                    .putInt(life.isConfirmed() ? 1 : 0)
+                    .putInt(life.fencedBy()));
+    isFlawed = true;
+    for (String file : FILES) {
+      volume.delete(UNNAMED);
+      volume.write(UNNAMED, 0, bytes.duplicate());
+      volume.sync(UNNAMED);
+      volume.rename(UNNAMED, file);
+      volume.syncNames();
+    }
+    stored = life;
+    isFlawed = false;
+  }
+
+  private Optional<FolderLife> read(String file) throws IOException {
+    return Envelope.open(volume.readAll(file))
+        .map(body -> new FolderLife(body.getInt(), body.getInt() == 1, body.getInt()));
+  }
+}
