@@ -149,6 +149,8 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             upgrade,
             List.of(),
             Map.of(),
+            1,
+            List.of(),
             List.of()));
   }
 

@@ -23,6 +23,8 @@ public final class States {
   public List<ReplicaState.Gateway> gateways = List.of();
   public List<ReplicaState.Gateway> departedFromSecond = List.of();
   public List<ReplicaState.Bottleneck> bottlenecks = List.of();
+  public int life = 1;
+  public List<LifeView> lives = List.of();
   public List<OldMachineView> oldMachines = List.of();
   public List<String> detouredHomes = List.of();
   public ReplicaState.Column column;
@@ -86,6 +88,8 @@ public final class States {
         upgrade,
         null,
         List.of(),
+        life,
+        lives,
         oldMachines,
         rsaForClients);
   }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import lantern.base.meter.Refusals;
 import lantern.base.meter.Usage;
 import lantern.node.admin.ClusterView;
+import lantern.node.admin.LifeView;
 import lantern.node.admin.OldMachineView;
 import lantern.node.admin.ReplicaState;
 import lantern.node.admin.ReplicaState.Bottleneck;
@@ -101,13 +102,26 @@ class StatusScreenTest {
 
     assertEquals(
         """
-        OLD MACHINES   FENCED     SILENT     RUNNING
-        of lisbon      lisbon-1   lisbon-2   lisbon-3
+        OLD MACHINES   FENCED     RUNNING
+        of lisbon      lisbon-1   lisbon-3
 
         ! lisbon-3: is an old machine of a replaced home, and runs with no fence on its disk; \
         if that lasts, stop it\
         """,
         StatusScreen.of(view).split("\n\n", 3)[2]);
+  }
+
+  @Test
+  void showsTheLivesThatAreKnown() {
+    var lisbon = new States("lisbon", 3);
+    lisbon.life = 2;
+    lisbon.lives = List.of(new LifeView("lisbon", 2, 2, 1));
+    var sydney = new States("sydney", 1);
+    sydney.lives = List.of(new LifeView("lisbon", 2, 2, 2));
+
+    var view = ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0), sydney.view(0)));
+
+    assertEquals("Lives: lisbon 2.\n\nNo problems.", StatusScreen.of(view).split("\n\n", 3)[2]);
   }
 
   private static List<OldMachineView> oldMachines(String... states) {

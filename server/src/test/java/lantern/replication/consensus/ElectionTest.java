@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import lantern.Warnings;
+import lantern.base.cluster.FolderLife;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -178,7 +179,15 @@ class ElectionTest {
             health,
             retention,
             witnesses,
-            logs -> new Fence(self, topology, logs, (_, _) -> null, new SplittableRandom(1), 0),
+            logs ->
+                new Fence(
+                    self,
+                    topology,
+                    logs,
+                    new FirstLife(),
+                    (_, _) -> null,
+                    new SplittableRandom(1),
+                    0),
             new Levels(Levels.Release.THIS, Levels.Folder.NONE),
             () -> Room.PLENTY,
             new SplittableRandom(1),
@@ -187,5 +196,20 @@ class ElectionTest {
     host.formation.add(group);
     host.formation.waiveOrder();
     return group;
+  }
+
+  private static final class FirstLife implements FolderLife.Store {
+    @Override
+    public FolderLife kept() {
+      return FolderLife.FIRST;
+    }
+
+    @Override
+    public void keep(FolderLife next) {}
+
+    @Override
+    public boolean wasCopy() {
+      return false;
+    }
   }
 }

@@ -16,24 +16,25 @@ class FenceMessageFuzzTest {
   static Stream<byte[]> samples() {
     var home = new Region("lisbon");
     var voters = List.of(new ReplicaId("a"), new ReplicaId("b"));
-    var holding = new Holding(new Tenure(7, true, List.of(-3L)), new Epoch(5), voters, true, false);
-    var ended = new Sighting(home, -3, new Epoch(4), voters, voters.subList(0, 1));
+    var holding =
+        new Holding(new Tenure(7, false, List.of(), 2), new Epoch(5), voters, true, false);
+    var former = FormerFence.NONE.ending(home, -3).withHeir(home, 7);
+    var lives = List.of(new HomeLife(home, 3, 2, 2));
     return Stream.of(
-        new FenceMessage(
-                home,
-                holding,
-                false,
-                false,
-                true,
-                true,
-                9,
-                9,
-                9,
-                List.of(ended),
-                List.of(holding.asSighting(home)))
+        new FenceMessage(home, holding, false, 9, 9, former, 2, true, true, lives, List.of("a:1"))
             .encode(),
         new FenceMessage(
-                home, Holding.EMPTY, false, false, false, false, 0, 0, 0, List.of(), List.of())
+                home,
+                Holding.EMPTY,
+                false,
+                0,
+                0,
+                FormerFence.NONE,
+                1,
+                true,
+                true,
+                List.of(),
+                List.of())
             .encode());
   }
 
