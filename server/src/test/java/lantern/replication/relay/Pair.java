@@ -37,6 +37,7 @@ import lantern.replication.health.Health;
 import lantern.replication.history.Lineage;
 import lantern.replication.history.Mandate;
 import lantern.replication.history.Mandates;
+import lantern.replication.history.ShownLife;
 import lantern.replication.relay.state.HomeLanes;
 import lantern.replication.relay.state.PullWindow;
 import lantern.replication.wan.Wan;
@@ -225,12 +226,12 @@ public final class Pair {
     }
 
     @Override
-    public long ownTenure() {
-      return 0;
+    public ShownLife ownLife() {
+      return ShownLife.FIRST;
     }
 
     @Override
-    public boolean shuns(ReplicaId speaker, long tenure) {
+    public boolean refuses(ReplicaId speaker, ShownLife life) {
       return false;
     }
 
