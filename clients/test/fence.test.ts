@@ -1,8 +1,8 @@
 // The guide for a lost home, on real processes, with old machines that come back.
 
-import { deepEqual, equal, match, notEqual } from 'node:assert/strict';
+import { deepEqual, equal, match, notEqual, ok } from 'node:assert/strict';
 import { once } from 'node:events';
-import { existsSync, readFileSync } from 'node:fs';
+import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
 import WebSocket from 'ws';
@@ -13,11 +13,6 @@ const [OLD, NEW, GATEWAY, FAR] = ['lisbon-1', 'lisbon-1.new', 'lisbon-gateway', 
 
 test('the old machines of a replaced home are fenced when they return', async (t) => {
   const machines = await Machines.create(t, OLD, NEW, GATEWAY, FAR);
-  const store = async (id: string) => {
-    let cursor = '';
-    await until(`${id} stores`, async () => (cursor = (await machines.publish(id)).cursor ?? ''));
-    return cursor;
-  };
   const view = async (id: string) => {
     const socket = new WebSocket(`${machines.client(id).replace('http', 'ws')}/v1/ws`);
     t.after(() => socket.terminate());
@@ -42,7 +37,7 @@ test('the old machines of a replaced home are fenced when they return', async (t
   await Promise.all([machines.start(OLD, { config: 'old.yaml' }), machines.start(FAR)]);
   equal((await machines.run('form')).code, 0);
   await machines.startGateway(GATEWAY, 'old.yaml');
-  const before = await store(GATEWAY);
+  const before = await machines.store(GATEWAY);
   const viewers = [await view(OLD), await view(GATEWAY)];
   await statusShows(/No problems/);
   machines.signal(OLD, 'SIGSTOP');
@@ -52,18 +47,23 @@ test('the old machines of a replaced home are fenced when they return', async (t
   const order = docsExample('guides/lost-home.md', 'replace.sh')
     .trim()
     .replace(/^lantern /, '');
-  equal((await machines.run(order)).code, 0);
-  const [epoch] = (await store(NEW)).split('-');
+  const refusal = await machines.run(order);
+  equal(refusal.code, 1);
+  ok(refusal.text.includes(docsExample('guides/lost-home.md', 'lives.yaml').trim()), refusal.text);
+  machines.lives = { lisbon: 2 };
+  machines.configure('lantern.yaml', [NEW, FAR]);
+  await until('the order is carried out', async () => (await machines.run(order)).code === 0);
+  const [epoch] = (await machines.store(NEW)).split('-');
   notEqual(epoch, before.split('-')[0]);
-  await statusShows(/of lisbon +- +lisbon-1 +-/);
+  await statusShows(/Lives: lisbon 2/);
 
   await t.test('one that wakes sends its viewers away, and so does its gateway', async () => {
     machines.signal(OLD, 'SIGCONT');
     deepEqual(await Promise.all(viewers.map(({ closed }) => closed)), [1013, 1013]);
     await assertServesNobody(OLD);
     await assertServesNobody(GATEWAY);
-    await statusShows(/of lisbon +lisbon-1 +- +-/);
-    equal(await store(NEW), `${epoch}-2`);
+    await statusShows(/of lisbon +lisbon-1 +-/);
+    equal(await machines.store(NEW), `${epoch}-2`);
   });
 
   await t.test('it stays fenced through a restart with no region in reach', async () => {
@@ -71,40 +71,55 @@ test('the old machines of a replaced home are fenced when they return', async (t
     await machines.start(OLD, { config: 'old.yaml' });
     await assertServesNobody(OLD);
   });
+
+  await t.test('its folder goes on under the next number, once it is marked', async () => {
+    await machines.kill(OLD);
+    machines.lives = { lisbon: 3 };
+    machines.configure('lantern.yaml', [OLD, FAR]);
+    writeFileSync(join(machines.folder, OLD, 'lanes/restored'), '');
+    await Promise.all([machines.start(OLD), machines.start(FAR)]);
+    match(await machines.store(FAR, 'lisbon'), /-2$/);
+  });
 });
 
-// It reaches only a region that was away, and has merely been told of the right one.
-test('a replacement that was given up is passed no publish, while the right one is down', async (t) => {
-  const [GIVEN_UP, AWAY] = ['lisbon-1.given-up', 'oregon-1'];
-  const [NOT_FAR, NOT_AWAY] = ['sydney-1.nowhere', 'oregon-1.nowhere'];
-  const machines = await Machines.create(t, GIVEN_UP, NEW, FAR, AWAY, NOT_FAR, NOT_AWAY);
-  const form = async (config: string) =>
-    equal((await machines.run(`form --region lisbon --accept-loss --config ${config}`)).code, 0);
-  const knowsTheRightOne = (id: string) =>
-    until(`${id} knows the right one`, () => {
-      const file = join(machines.folder, id, 'fence');
-      return existsSync(file) && JSON.parse(readFileSync(file, 'utf8')).heirs.length > 0;
-    });
-  machines.configure('given-up.yaml', [GIVEN_UP, NOT_FAR, NOT_AWAY]);
-  machines.configure('lantern.yaml', [NEW, FAR, AWAY]);
-  await Promise.all([
-    machines.start(GIVEN_UP, { config: 'given-up.yaml' }),
-    machines.start(NEW),
-    machines.start(FAR, { flags: ['--form'] }),
-  ]);
-  await form('given-up.yaml');
-  await form('lantern.yaml');
-  await knowsTheRightOne(FAR);
-  await machines.kill(NEW);
-  await machines.start(AWAY, { flags: ['--form'] });
-  await knowsTheRightOne(AWAY);
-  await until('it takes publishes', async () => (await machines.publish(AWAY)).status === 200);
+test('a replacement that was given up never forms, though the real home is down', async (t) => {
+  const machines = await Machines.create(t, OLD, NEW, FAR);
+  machines.configure('lantern.yaml', [OLD, FAR]);
+  machines.lives = { lisbon: 2 };
+  machines.configure('given-up.yaml', [NEW, FAR]);
+  await Promise.all([machines.start(OLD), machines.start(FAR)]);
+  equal((await machines.run('form')).code, 0);
+  const [epoch] = (await machines.store(OLD)).split('-');
+  await machines.kill(OLD);
 
-  machines.configure('given-up.yaml', [GIVEN_UP, NOT_FAR, AWAY]);
+  await machines.start(NEW, { config: 'given-up.yaml' });
+  const order = 'form --region lisbon --accept-loss --timeout 10s --config given-up.yaml';
 
-  await until('it stands aside', async () => {
-    notEqual((await machines.publish(AWAY, 'lisbon')).status, 200);
-    return /fenced/.test(await machines.admin(GIVEN_UP, '/readyz'));
-  });
-  equal((await machines.publish(GIVEN_UP)).status, 503);
+  equal((await machines.run(order)).code, 1);
+  match(await machines.admin(NEW, '/readyz'), /waits for another region to confirm/);
+  equal((await machines.publish(NEW)).status, 503);
+  equal((await machines.publish(FAR, 'lisbon')).status, 503);
+  await machines.start(OLD);
+  equal(await machines.store(FAR, 'lisbon'), `${epoch}-2`);
+});
+
+test('one machine on a wrongly raised file stops no home, and status names it', async (t) => {
+  const WRONG = 'oregon-1';
+  const machines = await Machines.create(t, OLD, FAR, WRONG);
+  machines.lives = { lisbon: 2 };
+  machines.configure('wrong.yaml', [OLD, FAR, WRONG]);
+  await Promise.all([OLD, FAR, WRONG].map((id) => machines.start(id)));
+  equal((await machines.run('form')).code, 0);
+  const [epoch] = (await machines.store(OLD)).split('-');
+
+  await machines.kill(WRONG);
+  await machines.start(WRONG, { config: 'wrong.yaml' });
+
+  await until('status names it and the cure', async () =>
+    /oregon-1: .*raises lisbon to life 2.*put the number/.test((await machines.run('status')).text),
+  );
+  equal(await machines.store(FAR, 'lisbon'), `${epoch}-2`);
+  await machines.kill(WRONG);
+  await machines.start(WRONG);
+  equal(await machines.store(WRONG, 'lisbon'), `${epoch}-3`);
 });

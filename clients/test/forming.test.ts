@@ -102,7 +102,11 @@ test('a region that lost every disk forms again only with --accept-loss', async 
   await machines.start('sydney-1', { config: 'apart.yaml' });
   await assertRefused('form --region lisbon', /sydney-1 still holds its events/);
 
-  await assertSucceeds(machines, 'form --accept-loss');
+  const unraised = await machines.run('form --region lisbon --accept-loss');
+  equal(unraised.code, 1);
+  match(unraised.text, /`lives: \{lisbon: 2\}`/);
+
+  await assertSucceeds(machines, 'form --accept-loss --unconfirmed');
   notEqual((await store(machines, 'lisbon-1')).epoch, before.epoch);
   equal((await store(machines, 'sydney-1')).epoch, sydney.epoch);
 });

@@ -1,6 +1,7 @@
 // Replicas that are started by hand, as an operator does, with no order to form.
 
 import { type ChildProcess, execFile, spawn } from 'node:child_process';
+import { randomUUID } from 'node:crypto';
 import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
@@ -21,6 +22,10 @@ const freePorts = async (): Promise<Ports> => ({
 const listed = (machine: string) => machine.split('.')[0] as string;
 
 export class Machines {
+  /** Each replaced home's number, for the files that are written from now on. */
+  lives: Record<string, number> | undefined;
+  /** The release of the processes and commands that start from now on. */
+  launcher = LAUNCHER;
   readonly #running = new Map<string, { child: ChildProcess; log: string }>();
 
   private constructor(
@@ -52,7 +57,7 @@ export class Machines {
       regions[region] = [...(regions[region] ?? []), { id: listed(id), client, peer, admin }];
     }
     const open = { auth: 'none', client_tls: 'none', peer_tls: 'none' };
-    const config = { ...(cluster && { cluster }), ...open, regions };
+    const config = { ...(cluster && { cluster }), ...open, lives: this.lives, regions };
     writeFileSync(join(this.folder, file), JSON.stringify(config));
   }
 
@@ -70,7 +75,7 @@ export class Machines {
   }
 
   async #launch(id: string, words: string[], env: object): Promise<void> {
-    const child = spawn(LAUNCHER, words, {
+    const child = spawn(this.launcher, words, {
       cwd: this.folder,
       env: { ...ENV, CACHE_DIRECTORY: join(this.folder, 'cache'), ...env },
     });
@@ -120,19 +125,31 @@ export class Machines {
   async publish(
     id: string,
     home = id.split('-')[0],
+    key?: string,
   ): Promise<{ status: number; cursor?: string; seq?: number }> {
     const response = await fetch(`${this.client(id)}/v1/publish`, {
       method: 'POST',
-      body: JSON.stringify({ topic: `${home}/board`, data: 1 }),
+      body: JSON.stringify({ topic: `${home}/board`, data: 1, key }),
     });
     return { status: response.status, ...(await response.json()) };
+  }
+
+  /** Repeats a publish until it is stored, and gives its cursor. Its key keeps it from doubling. */
+  async store(id: string, home?: string): Promise<string> {
+    const key = randomUUID();
+    let cursor: string | undefined;
+    await until(`${id} stores a publish`, async () => {
+      ({ cursor } = await this.publish(id, home, key));
+      return cursor;
+    });
+    return cursor as string;
   }
 
   /** Runs a command of `lantern`, with `lantern.yaml` unless the words name another file. */
   run(words: string, env = {}): Promise<{ code: number; text: string }> {
     const args = (words.includes('--config') ? words : `${words} --config lantern.yaml`).split(' ');
     return new Promise((resolve) =>
-      execFile(LAUNCHER, args, { cwd: this.folder, env: { ...ENV, ...env } }, (error, out, err) =>
+      execFile(this.launcher, args, { cwd: this.folder, env: { ...ENV, ...env } }, (error, out, err) =>
         resolve({ code: Number(error?.code ?? 0), text: out + err }),
       ),
     );

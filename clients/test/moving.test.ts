@@ -118,6 +118,7 @@ test('a lost home starts again at other addresses, with no restart elsewhere', a
   await until('Sydney has it', () => seen.length === 1);
 
   await machines.wipe('lisbon-1');
+  machines.lives = { lisbon: 2 };
   await machines.readdress('lisbon-1');
   await machines.start('lisbon-1');
   equal((await machines.run('form --region lisbon --accept-loss')).code, 0);

@@ -93,8 +93,10 @@ public final class Author {
     var answers = new ArrayList<List<Outcome>>();
     var request =
         ballast.isEmpty() ? drafts : Stream.concat(drafts.stream(), ballast.stream()).toList();
+    var fenceCheck = world.fenceJudge.asked(process, drafts);
     Consumer<List<Outcome>> judged =
         outcomes -> {
+          fenceCheck.accept(outcomes);
           Judge.require(
               answers.isEmpty() && outcomes.size() == request.size(),
               "each draft is answered once");

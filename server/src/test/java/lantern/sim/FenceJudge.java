@@ -6,11 +6,12 @@ import static lantern.sim.Judge.require;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 
@@ -26,9 +27,6 @@ final class FenceJudge implements Watcher {
   /** The old machines whose fence has reached their disks. */
   private final Set<Machine> fencedForGood = new HashSet<>();
 
-  /** Each home's, in the order that they began. */
-  private final Map<Region, SequencedSet<Long>> tenures = new HashMap<>();
-
   private Map<Reach, Long> reachesSinceNanos = Map.of();
   private boolean isSurveying;
 
@@ -39,51 +37,53 @@ final class FenceJudge implements Watcher {
   /** A machine has gone on to commit an entry. */
   void committed(Machine machine, LaneId lane) {
     if (!lane.home().equals(machine.region) || !machine.isUp()) return;
-    require(!machine.process.replica.isFenced(), "no fenced folder commits again");
+    require(!machine.process.isFenced(), "no fenced folder commits again");
   }
 
-  /** Whether the disks of most of some other region say that they have found a home's machines. */
-  boolean isKnownElsewhere(Region home) {
-    var shown =
-        world.in(home).stream()
-            .filter(Machine::isUp)
-            .map(it -> it.process.replica.fence().shownTenure())
-            .toList();
-    return world.topology.regions().stream()
-        .filter(region -> !region.equals(home))
-        .map(world::in)
-        .anyMatch(
-            machines ->
-                2 * machines.stream().filter(it -> hasFoundOneOf(shown, it)).count()
-                    > machines.size());
-  }
-
-  private static boolean hasFoundOneOf(List<Long> tenures, Machine machine) {
-    return machine.fenceOnDisk.found().stream().anyMatch(it -> tenures.contains(it.tenure()));
+  /** A process is given a publish. Gives the check for its outcomes. */
+  Consumer<List<Outcome>> asked(Program via, List<Draft> drafts) {
+    if (!(via instanceof Instance process) || world.oldMachines.isEmpty()) return _ -> {};
+    var known = drafts.stream().map(it -> process.replica.fence().known(it.topic().home())).toList();
+    return outcomes -> {
+      for (int i = 0; i < known.size(); i++) {
+        require(
+            !(outcomes.get(i) instanceof Outcome.Stored stored)
+                || world.judge.lifeOf(stored.cursor().epoch()) >= known.get(i),
+            "a replica that knows of a new home passes no publish to an old one");
+      }
+    };
   }
 
   @Override
   public void turned(Instance process) {
     var machine = process.machine;
-    boolean isFenced = process.replica.isFenced();
-    long tenure = process.replica.fence().shownTenure();
+    boolean isFenced = process.isFenced();
+    require(!isFenced || !process.isReady(), "a fenced replica serves nobody");
     if (!machine.isOld) {
-      var had = tenures.computeIfAbsent(machine.region, _ -> new LinkedHashSet<>());
-      if (tenure != 0) had.add(tenure);
-      // A backup of a replaced home waits to be taken back, and so do those who copy from it.
-      require(
-          !isFenced
-              || (machine.isMissingFromFiles && !process.replica.fence().isReplaced(tenure))
-              || (tenure != had.getLast()
-                  && world.in(machine.region).stream().anyMatch(it -> it.wasRestored)),
-          "a sound home is never fenced");
+      require(!isFenced || isMisplaced(process), "a sound home is never fenced");
       return;
     }
     require(isFenced || !fencedForGood.contains(machine), "a fence outlasts restarts");
-    require(!isFenced || !process.isReady(), "a fenced replica serves nobody");
-    if (machine.fenceOnDisk.replaced().stream().anyMatch(it -> it.tenure() == tenure)
-        && fencedForGood.add(machine)) world.count("old machines fenced");
+    if (process.disk.life().kept().isFenced() && fencedForGood.add(machine))
+      world.count("old machines fenced");
     if (!isSurveying) survey();
+  }
+
+  /** The script gave it a wrong file, or a folder that does not show the present life. */
+  private boolean isMisplaced(Instance process) {
+    var machine = process.machine;
+    int present = world.topology.life(machine.region);
+    if (process.topology.life(machine.region) != present) return true;
+    return process.disk.life().kept().number() < present
+        && (machine.hasOldFolder || machine.wasDamaged || !machine.hasCommittedItsHome());
+  }
+
+  /** Whether the promise covers it: its life has ended, and its file lists a region of today. */
+  boolean mustBeFenced(Machine old) {
+    return old.isUp()
+        && old.process.life() < world.topology.life(old.region)
+        && world.topology.regions().stream()
+            .anyMatch(it -> !it.equals(old.region) && world.machines.containsAll(listed(old, it)));
   }
 
   private void survey() {
@@ -91,7 +91,7 @@ final class FenceJudge implements Watcher {
     long nowNanos = world.time.nowNanos();
     var reaches = new HashMap<Reach, Long>();
     for (var machine : world.oldMachines) {
-      if (!isAwake(machine) || machine.process.replica.isFenced()) continue;
+      if (!isAwake(machine) || machine.process.isFenced()) continue;
       for (var region : world.topology.regions()) {
         if (region.equals(machine.region) || !reachesOneThatKnows(machine, region)) continue;
         var reach = new Reach(machine.process, region);
@@ -107,8 +107,7 @@ final class FenceJudge implements Watcher {
 
   /** It has sound paths to most of the replicas that its file lists there, and all those know. */
   private boolean reachesOneThatKnows(Machine old, Region region) {
-    long tenure = old.process.replica.fence().shownTenure();
-    var listed = old.process.topology.replicas(region).stream().map(old::find).toList();
+    var listed = listed(old, region);
     var running = listed.stream().filter(FenceJudge::isAwake).toList();
     return 2 * running.size() > listed.size()
         && running.stream()
@@ -116,7 +115,11 @@ final class FenceJudge implements Watcher {
                 it ->
                     isSound(old, it)
                         && isSound(it, old)
-                        && it.process.replica.fence().isReplaced(tenure));
+                        && it.process.replica.fence().known(old.region) > old.process.life());
+  }
+
+  private static List<Machine> listed(Machine by, Region region) {
+    return by.process.topology.replicas(region).stream().map(by::find).toList();
   }
 
   private boolean isSound(Machine from, Machine to) {

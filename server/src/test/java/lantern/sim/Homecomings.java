@@ -2,67 +2,58 @@ package lantern.sim;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import lantern.replication.fence.Sighting;
+import lantern.base.cluster.Region;
 
 /**
  * Loses a home and replaces it, once or twice, beside the nemesis's faults. Its old machines come
- * back at random, before the new home has formed or after, and then come and go.
+ * back at random, before the new home has formed or after, and then come and go. Drills, abandoned
+ * replacements, restores and moved folders come before and after.
  */
-final class Homecomings {
+final class Homecomings implements Watcher {
   private final World world;
-  private final Consumer<Replacement> onReplacement;
+  private final Nemesis nemesis;
   private final Set<Runnable> due = new LinkedHashSet<>();
-  private final List<Replacement> replacements = new ArrayList<>();
-  private long homesLostAtFirst;
+  private final Set<Instance> advised = new HashSet<>();
+  private Region firstLost;
   private boolean active = true;
 
-  Homecomings(World world, Consumer<Replacement> onReplacement) {
+  Homecomings(World world, Nemesis nemesis) {
     this.world = world;
-    this.onReplacement = onReplacement;
+    this.nemesis = nemesis;
   }
 
   /** It does nothing in a world of one region, where nobody could fence a home. */
   void start() {
     if (world.topology.regions().size() < 2) return;
-    world.time.after(millis(3_000, 30_000), this::loseAHome);
-    if (world.random.nextInt(3) == 0) world.time.after(millis(30_000, 50_000), this::loseAHome);
+    world.watchers.add(this);
+    firstLost = world.any(world.topology.regions());
+    world.time.after(millis(3_000, 30_000), () -> replace(firstLost));
+    atTimes(3, 30_000, 50_000, this::replace);
+    atTimes(2, 1_000, 45_000, this::rehearse);
+    atTimes(2, 10_000, 55_000, this::restore);
+    atTimes(3, 10_000, 55_000, _ -> moveFolders(world.any(world.topology.regions())));
+  }
+
+  /** In one world of so many, it befalls the first home that is lost, or any other. */
+  private void atTimes(int worlds, int leastMillis, int mostMillis, Consumer<Region> event) {
+    if (world.random.nextInt(worlds) > 0) return;
+    var home = world.random.nextBoolean() ? firstLost : world.any(world.topology.regions());
+    world.time.after(millis(leastMillis, mostMillis), () -> event.accept(home));
   }
 
   /** Gives out every file, and leaves every old machine running and in reach. */
   void finish() {
     active = false;
     while (!due.isEmpty()) run(due.iterator().next());
-    for (var machine : world.oldMachines) {
-      if (machine.start().isUp() && isForgotten(machine)) machine.cutPower();
-    }
-  }
-
-  /** Every disk that knew its home has been lost since, so nothing is left to fence it. */
-  private boolean isForgotten(Machine old) {
-    long tenure = old.process.replica.fence().shownTenure();
-    var memories =
-        world.machines.stream()
-            .filter(Machine::isUp)
-            .map(it -> it.process.replica.fence().toKeep())
-            .toList();
-    if (old.process.isFenced() || memories.stream().anyMatch(it -> names(it.replaced(), tenure)))
-      return false;
-    return homesLost() > homesLostAtFirst
-        || memories.stream().noneMatch(it -> names(it.found(), tenure));
-  }
-
-  private static boolean names(List<Sighting> sightings, long tenure) {
-    return sightings.stream().anyMatch(it -> it.tenure() == tenure);
-  }
-
-  private long homesLost() {
-    return world.counts.getOrDefault("homes lost", 0L);
+    world.oldMachines.forEach(Machine::start);
+    // The guide's step for a replica that still hears the old home, and so refuses the file.
+    world.machines.stream().filter(Host::refusesItsFile).forEach(it -> it.kill().start());
   }
 
   /** Call it once the world has settled. */
@@ -71,22 +62,36 @@ final class Homecomings {
         "every old machine is fenced",
         () ->
             world.oldMachines.stream()
-                .allMatch(
-                    it ->
-                        !it.isUp() || !it.hasCommittedItsHome() || it.process.replica.isFenced()));
+                .filter(world.fenceJudge::mustBeFenced)
+                .allMatch(it -> it.process.isFenced()));
   }
 
-  private void loseAHome() {
-    var home = world.any(world.topology.regions());
-    if (!replacements.isEmpty() && world.random.nextBoolean()) home = replacements.getFirst().home;
-    if (!active || !world.hasMachinesFor(home) || !world.fenceJudge.isKnownElsewhere(home)) return;
+  /** The guide's step for a listed machine on a folder of an earlier life: mark it, or empty it. */
+  @Override
+  public void turned(Instance process) {
+    var machine = process.machine;
+    if (!(machine.hasOldFolder || machine.wasDamaged) || !process.isFenced()) return;
+    if (!advised.add(process)) return;
+    world.time.after(
+        millis(100, 8_000),
+        () -> {
+          if (process.hasEnded() || machine.isOld) return;
+          boolean marks = !machine.wasDamaged && world.random.nextBoolean();
+          world.trace(machine + " is " + (marks ? "marked" : "emptied") + ", as it advises");
+          world.count("folders of an earlier life marked or emptied");
+          Nemesis.startAsAdvised(marks ? machine.mark() : machine.wipe());
+        });
+  }
+
+  private void replace(Region home) {
+    if (!world.hasMachinesFor(home)) return;
     boolean keepsIds = world.random.nextBoolean();
     world.trace(home + " is lost, and replaced with " + (keepsIds ? "the old ids" : "new ids"));
     world.count("homes replaced");
+    nemesis.backUp();
     var replacement = new Replacement(world, home, keepsIds);
-    if (replacements.isEmpty()) homesLostAtFirst = homesLost();
-    replacements.add(replacement);
-    onReplacement.accept(replacement);
+    if (world.random.nextInt(5) == 0) replacement.unconfirmed();
+    nemesis.adopt(replacement);
     world.viewers.forEach(viewer -> viewer.alsoUse(replacement));
     int awayMillis = world.any(List.of(2_000, 12_000, 30_000));
     later(awayMillis / 2, awayMillis, lose(replacement.old, world.random.nextInt(4)));
@@ -96,18 +101,66 @@ final class Homecomings {
       world.time.after(millis(awayMillis, 2 * awayMillis), () -> harass(machine));
       publishThrough(machine);
     }
-    for (var host : replacement.others())
-      later(0, world.any(List.of(500, 500, 20_000)), host::takeNewFile);
+    giveOutTheFile(replacement.others());
     for (var machine : replacement.fresh) later(0, 3_000, machine::start);
     replacement.order();
   }
 
-  /** Any sooner, the new machines would copy its folder, and the order would do nothing. */
+  private void giveOutTheFile(List<Host> hosts) {
+    for (var host : hosts) {
+      later(
+          0,
+          world.any(List.of(500, 500, 20_000)),
+          () -> {
+            if (!(host instanceof Machine machine && machine.isOld)) host.takeNewFile();
+          });
+    }
+  }
+
   private void giveNewFile(Machine old, Replacement replacement) {
     // With an empty folder it would be a second new machine of that id, and no old one.
-    if (!old.hasCommittedItsHome()) return;
-    if (replacement.fresh.equals(world.in(replacement.home)) && replacement.hasFormed())
+    if (old.hasCommittedItsHome() && replacement.fresh.equals(world.in(replacement.home)))
       old.takeNewFile();
+  }
+
+  /** A drill, which forms by itself, or a replacement whose file is never given out. */
+  private void rehearse(Region home) {
+    if (!world.hasMachinesFor(home)) return;
+    boolean isDrill = world.random.nextBoolean();
+    world.trace((isDrill ? "a drill for " : "a replacement is begun and given up for ") + home);
+    world.count(isDrill ? "drills" : "replacements given up");
+    var site = new StandbySite(world, home);
+    later(10, 15_000, lose(site.machines, 0));
+    for (var machine : site.machines) {
+      world.time.after(millis(5_000, 20_000), () -> harass(machine));
+      machine.start();
+      if (!isDrill) publishThrough(machine);
+    }
+    site.keepOrdering(isDrill ? Orders.Kind.UNCONFIRMED : Orders.Kind.ACCEPTING_LOSS);
+  }
+
+  /** A home is restored or emptied on its own machines, under its number or a raised one. */
+  private void restore(Region home) {
+    if (!nemesis.mayLoseHome(home)) return;
+    world.trace(home + " is restored");
+    nemesis.backUp();
+    if (world.random.nextBoolean()) {
+      world.count("lives raised in place");
+      world.raiseLife(home);
+      world.in(home).forEach(it -> it.kill().takeNewFile());
+      giveOutTheFile(world.hosts().stream().filter(it -> !world.in(home).contains(it)).toList());
+    }
+    nemesis.loseHome(home);
+  }
+
+  /** Every folder of a region is copied to another disk. */
+  private void moveFolders(Region region) {
+    if (!nemesis.mayLoseHome(region)) return;
+    world.trace("the folders of " + region + " are moved");
+    world.count("regions whose folders were moved");
+    world.judge.excuseLoss(region);
+    for (var machine : world.in(region))
+      nemesis.restartLater(machine.restore(machine.kill().snapshot()));
   }
 
   private void harass(Machine machine) {

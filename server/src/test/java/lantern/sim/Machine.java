@@ -16,26 +16,30 @@ import lantern.base.cluster.Topology;
 import lantern.base.log.Room;
 import lantern.node.replica.CopyAges;
 import lantern.node.replica.HomeNotes;
-import lantern.replication.fence.FenceMemory;
 import lantern.storage.disk.SimulatedDisk;
 
 /** A replica's host: a disk, a clock, and the process when one runs. */
 public final class Machine extends Host {
   private static final long USUAL_SYNC_NANOS = MICROSECONDS.toNanos(800);
+  private static final String MARK = "lanes/restored";
   private static final long AILING_NANOS = MILLISECONDS.toNanos(250);
 
-  /** A copy of a disk. */
+  /**
+   * A copy of a disk.
+   *
+   * @param life the highest that its folder can have
+   */
   public record Snapshot(
-      Map<String, byte[]> files, Map<String, Long> births, long markedToken, FenceMemory fence) {
+      Map<String, byte[]> files, Map<String, Long> births, long markedToken, int life) {
     public Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {
-      this(files, births, markedToken, FenceMemory.NONE);
+      this(files, births, markedToken, 1);
     }
 
     /** What is left when this is copied over another, and nothing is deleted. */
     public Snapshot over(Snapshot under) {
       var mixed = new TreeMap<>(under.files);
       mixed.putAll(files);
-      return new Snapshot(mixed, births, markedToken, fence);
+      return new Snapshot(mixed, births, markedToken, Math.min(life, under.life));
     }
   }
 
@@ -81,22 +85,17 @@ public final class Machine extends Host {
   /** Its disk has been put back to a snapshot or a backup at some time. */
   boolean wasRestored;
 
-  /** Its home has been given other machines. */
+  /** Its home has been given other machines, or it was never one of them. */
   boolean isOld;
 
-  /** How often its home had been given other machines when this one was set up. */
-  int generation;
+  /** It belongs to a {@link StandbySite}. */
+  boolean isStandby;
+
+  /** Its folder is from before its home's life was raised, and nobody has marked it. */
+  boolean hasOldFolder;
 
   /** It runs without {@code --form}, whatever the others do. */
   boolean awaitsOrder;
-
-  /** The script withholds the file that lists it from every other region, so it may stand aside. */
-  public boolean isMissingFromFiles;
-
-  FenceMemory fenceOnDisk = FenceMemory.NONE;
-
-  /** What that held each time that the disk was emptied or put back. */
-  final List<FenceMemory> lostFences = new ArrayList<>();
 
   private final List<Runnable> waitingForDisk = new ArrayList<>();
   private int diskHangs;
@@ -120,11 +119,11 @@ public final class Machine extends Host {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     world.topology.regions().forEach(it -> regions.put(it, world.topology.replicas(it)));
     regions.put(region, replicas.stream().map(it -> it.id).toList());
-    ownFile = new Topology(regions, world.topology.laneCounts(), world.topology.layout());
+    ownFile = new Topology(regions, world.topology.laneCounts(), world.topology.layout()).with(file().lives());
     return this;
   }
 
-  boolean hasCommittedItsHome() {
+  public boolean hasCommittedItsHome() {
     return logs.entrySet().stream()
         .anyMatch(it -> it.getKey().home().equals(region) && it.getValue().committedThrough() > 0);
   }
@@ -145,20 +144,16 @@ public final class Machine extends Host {
   public Machine start() {
     off = false;
     if (process != null) return this;
+    readFile();
     try {
       process = new Instance(this);
       process.replica.copyAges().recall(copyAges);
       process.replica.notes().recall(notes);
-      process.replica.fence().recall(fenceOnDisk, process.disk.wasCopy(), nowNanos());
     } catch (IOException refusal) {
       world.trace(this + " refuses its folder: " + refusal.getMessage());
       world.count("starts refused");
     }
     return this;
-  }
-
-  void noteCopy() {
-    fenceOnDisk = fenceOnDisk.ofACopy();
   }
 
   /** Peers see their connections close. The disk can prove that it is current. */
@@ -192,7 +187,18 @@ public final class Machine extends Host {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.marker.token, fenceOnDisk);
+    int life = hasOldFolder ? 1 : file().life(region);
+    return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.marker.token, life);
+  }
+
+  /** The operator stops it, and marks its folder as restored. */
+  public Machine mark() {
+    var files = new TreeMap<>(kill().disk.volume.copy());
+    var births = new TreeMap<>(disk.volume.births());
+    files.put(MARK, new byte[0]);
+    births.put(MARK, 0L);
+    wasRestored = true;
+    return replaceDisk(() -> disk.volume.revert(files, births));
   }
 
   /** As {@link #restoreDataVolume}, but the system disk shows nothing either. */
@@ -250,7 +256,7 @@ public final class Machine extends Host {
   }
 
   boolean mayBeSuspect() {
-    return diskIsBad || wasDamaged;
+    return diskIsBad || wasDamaged || hasOldFolder;
   }
 
   public boolean isDiskHung() {
@@ -276,12 +282,12 @@ public final class Machine extends Host {
 
   @Override
   public String toString() {
-    return isOld ? id + " (old " + generation + ")" : id.name();
+    return isOld ? "%s (%s, #%d)".formatted(id, isStandby ? "standby" : "old", number) : id.name();
   }
 
   private Machine putBack(Snapshot snapshot, Runnable replacement) {
     replaceDisk(replacement);
-    fenceOnDisk = snapshot.fence;
+    hasOldFolder = snapshot.life < world.topology.life(region);
     wasRestored = true;
     return this;
   }
@@ -290,8 +296,7 @@ public final class Machine extends Host {
     kill();
     copyAges = List.of();
     notes = List.of();
-    lostFences.add(fenceOnDisk);
-    fenceOnDisk = FenceMemory.NONE;
+    hasOldFolder = false;
     wasReplaced = true;
     diskIsBad = true;
     wasHarmed = true;

@@ -15,8 +15,17 @@ import lantern.node.replica.Controls.Change;
  * event follows a first entry, so nothing is acknowledged in a region that nobody ordered to form.
  */
 public final class Orders {
+  /** The options of {@code lantern form}. */
+  public enum Kind {
+    PLAIN,
+    ACCEPTING_LOSS,
+    /** It accepts a loss too. Under a number that was not raised, it fences nobody. */
+    UNCONFIRMED
+  }
+
   private final World world;
   private final Set<Instance> ordered = new HashSet<>();
+  private final Set<Machine> needNoConfirmation = new HashSet<>();
   private final Set<Long> firstEntries = new HashSet<>();
 
   /** Processes that start from now on run with {@code --form}. */
@@ -33,25 +42,27 @@ public final class Orders {
   }
 
   /** One round of {@code lantern form}, with the world's config file. Gives the refusals. */
-  public Set<String> give(boolean acceptsLoss, Iterable<Machine> to) {
+  public Set<String> give(Kind kind, Iterable<Machine> to) {
     var refusals = new HashSet<String>();
     for (var machine : to) {
-      if (machine.isUp()) give(world.topology, acceptsLoss, machine).ifPresent(refusals::add);
+      if (machine.isUp()) give(world.topology, kind, machine).ifPresent(refusals::add);
     }
     return refusals;
   }
 
   public void giveWithItsOwnFile(Machine machine) {
-    giveWithItsOwnFile(machine, false);
+    giveWithItsOwnFile(machine, Kind.PLAIN);
   }
 
-  public void giveWithItsOwnFile(Machine machine, boolean acceptsLoss) {
-    give(machine.file(), acceptsLoss, machine);
+  public void giveWithItsOwnFile(Machine machine, Kind kind) {
+    give(machine.file(), kind, machine);
   }
 
-  private Optional<String> give(Topology file, boolean acceptsLoss, Machine to) {
-    var refusal = to.process.change(new Change.Form(file.replicas(to.region), acceptsLoss));
+  private Optional<String> give(Topology file, Kind kind, Machine to) {
+    var order = new Change.Form(file.replicas(to.region), kind != Kind.PLAIN, kind == Kind.UNCONFIRMED);
+    var refusal = to.process.change(order);
     if (refusal.isEmpty()) ordered.add(to.process);
+    if (kind == Kind.UNCONFIRMED) needNoConfirmation.add(to);
     return refusal;
   }
 
@@ -61,7 +72,7 @@ public final class Orders {
     world.time.after(
         MILLISECONDS.toNanos(world.random.nextInt(200, 4000)),
         () -> {
-          give(true, world.machines);
+          give(Kind.UNCONFIRMED, world.machines.stream().filter(it -> !it.awaitsOrder).toList());
           keepGiving();
         });
   }
@@ -74,5 +85,8 @@ public final class Orders {
             .anyMatch(other -> machine.logs.get(other).committedThrough() > 0);
     Judge.require(
         hasFormed || ordered.contains(machine.process), "a region forms only on an order");
+    Judge.require(
+        hasFormed || !machine.isStandby || needNoConfirmation.contains(machine),
+        "machines that no other region lists form only with --unconfirmed");
   }
 }

@@ -19,6 +19,8 @@ public final class Replacement {
   public final List<Machine> fresh;
   private final World world;
 
+  private Orders.Kind kind = Orders.Kind.ACCEPTING_LOSS;
+
   /** The new machines are yet to be started. */
   public Replacement(World world, Region home, boolean keepsIds) {
     this.world = world;
@@ -26,6 +28,7 @@ public final class Replacement {
     this.old = world.in(home);
     world.judge.excuseLoss(home);
     for (var host : everyone()) host.keepFile(old);
+    world.raiseLife(home);
     this.fresh = world.replaceMachinesOf(home, keepsIds);
     fresh.forEach(machine -> machine.awaitsOrder = true);
   }
@@ -41,12 +44,18 @@ public final class Replacement {
     return others;
   }
 
-  /** Repeats {@code lantern form --accept-loss} until the home has formed. */
+  /** The order does not wait for another region. */
+  public Replacement unconfirmed() {
+    kind = Orders.Kind.UNCONFIRMED;
+    return this;
+  }
+
+  /** Repeats {@code lantern form --accept-loss} until the home has formed, or is replaced again. */
   public Replacement order() {
     if (hasFormed()) {
       fresh.forEach(machine -> machine.awaitsOrder = false);
-    } else {
-      world.orders.give(true, fresh);
+    } else if (!fresh.getFirst().isOld) {
+      world.orders.give(kind, fresh);
       world.time.after(ORDER_EVERY_NANOS, this::order);
     }
     return this;

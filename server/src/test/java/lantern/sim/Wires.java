@@ -97,8 +97,8 @@ public final class Wires {
       }
 
       @Override
-      public String addressOf(ReplicaId peer) {
-        return "machine " + from.host.find(peer).number;
+      public List<String> addressesOf(ReplicaId peer) {
+        return List.of("machine " + from.host.find(peer).number);
       }
     };
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import lantern.base.admission.Outcome;
 import lantern.sim.Machine;
+import lantern.sim.Orders;
 import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
@@ -30,7 +31,7 @@ class FirstVotersTest {
     list(List.of(first), List.of(first));
     list(home, home);
 
-    assertEquals(Set.of(), world.orders.give(false, List.of(first)));
+    assertEquals(Set.of(), world.orders.give(Orders.Kind.PLAIN, List.of(first)));
 
     assertVotersBecome(home);
     world.isolate(List.of(first));
@@ -51,7 +52,7 @@ class FirstVotersTest {
   @Test
   void anOrderForThreeFormsNoRegionOfOne() {
     list(home, List.of(first));
-    assertEquals(Set.of(), world.orders.give(false, home));
+    assertEquals(Set.of(), world.orders.give(Orders.Kind.PLAIN, home));
 
     list(List.of(first), List.of(first));
 

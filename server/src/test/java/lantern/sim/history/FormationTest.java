@@ -24,6 +24,7 @@ import lantern.node.replica.Controls.Change;
 import lantern.replication.relay.Inspection;
 import lantern.sim.Machine;
 import lantern.sim.RelayJudge;
+import lantern.sim.Orders;
 import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
@@ -55,7 +56,7 @@ class FormationTest {
   private Set<String> order(boolean acceptsLoss) {
     var refusals = new HashSet<String>();
     for (int round = 0; round < 20; round++) {
-      refusals.addAll(world.orders.give(acceptsLoss, world.machines));
+      refusals.addAll(world.orders.give(acceptsLoss ? Orders.Kind.UNCONFIRMED : Orders.Kind.PLAIN, world.machines));
       world.runFor(ofMillis(250));
     }
     return refusals;
@@ -317,7 +318,7 @@ class FormationTest {
       drilled = stray.kill().snapshot();
     }
     home.forEach(Machine::start);
-    world.runFor(ofSeconds(2)).orders.give(false, home);
+    world.runFor(ofSeconds(2)).orders.give(Orders.Kind.PLAIN, home);
     world.time.run(
         ofSeconds(10).toNanos(),
         () -> rest.stream().allMatch(it -> it.logs.get(lane(0)).syncedThrough() > 0));
@@ -337,7 +338,7 @@ class FormationTest {
     var second = home.getLast();
     var earlier = second.kill().snapshot();
     home.forEach(it -> it.wipe().start());
-    world.runFor(ofSeconds(2)).orders.give(true, home);
+    world.runFor(ofSeconds(2)).orders.give(Orders.Kind.UNCONFIRMED, home);
     world.time.run(ofSeconds(10).toNanos(), () -> first.logs.get(lane(0)).syncedThrough() > 0);
 
     first.restore(first.kill().snapshot());
@@ -355,7 +356,7 @@ class FormationTest {
     world.judge.historyIsLost = true;
     var earlier = home.stream().map(it -> it.kill().snapshot()).toList();
     home.forEach(it -> it.wipe().start());
-    world.runFor(ofSeconds(2)).orders.give(true, home);
+    world.runFor(ofSeconds(2)).orders.give(Orders.Kind.UNCONFIRMED, home);
     world.time.run(ofSeconds(10).toNanos(), () -> !world.leaders(lane(0)).isEmpty());
     var leader = world.leaders(lane(0)).getFirst();
     var others = home.stream().filter(it -> !it.equals(leader)).toList();

@@ -63,14 +63,7 @@ class RollbackTest {
 
   @Test
   void norIfTheFoldersAreMarkedAsTheManualSays() {
-    assertNoCursorIsGivenTwice(
-        (machine, snapshot) -> {
-          var marked = new HashMap<>(snapshot.files());
-          marked.put("lanes/restored", new byte[0]);
-          var births = new HashMap<>(snapshot.births());
-          births.put("lanes/restored", 0L);
-          machine.restoreBlocks(new Machine.Snapshot(marked, births, snapshot.markedToken()));
-        });
+    assertNoCursorIsGivenTwice((machine, snapshot) -> machine.restoreBlocks(snapshot).mark());
   }
 
   @Test

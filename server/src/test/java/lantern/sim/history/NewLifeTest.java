@@ -1,0 +1,356 @@
+package lantern.sim.history;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toSet;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import lantern.KnownBug;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.Region;
+import lantern.base.peer.Service;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.replication.fence.OldMachine;
+import lantern.sim.GatewayHost;
+import lantern.sim.Host;
+import lantern.sim.Machine;
+import lantern.sim.Orders;
+import lantern.sim.Replacement;
+import lantern.sim.Settings;
+import lantern.sim.StandbySite;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a raised life may begin, and what one that was never meant to does to the real home. */
+class NewLifeTest extends LostHome {
+  @Test
+  void anOrderUnderTheOldNumberIsRefusedWithTheLineToAdd() {
+    create(3, 1);
+    emptyTheHome();
+
+    assertOrderIsRefused("`lives: {lisbon: 2}`");
+    world.raiseLife(home);
+    world.machines.forEach(Machine::takeNewFile);
+
+    world.runUntil(
+        "it has formed",
+        () ->
+            world.orders.give(Orders.Kind.ACCEPTING_LOSS, old).isEmpty()
+                && old.getFirst().hasCommittedItsHome());
+    assertUndisturbedFor(ofSeconds(2));
+  }
+
+  @Test
+  void soIsOneUnderANumberThatHasBeenUsed() {
+    create(3, 1);
+    loseAndReplace(true);
+    emptyTheHome();
+
+    assertOrderIsRefused("`lives: {lisbon: 3}`");
+  }
+
+  private void emptyTheHome() {
+    world.judge.excuseLoss(home);
+    world.orders.areWaived = false;
+    world.in(home).forEach(Machine::wipe);
+    world.in(home).forEach(Machine::start);
+  }
+
+  private void assertOrderIsRefused(String advice) {
+    var refusals = Set.<String>of();
+    for (int i = 0; i < 20; i++) {
+      refusals = world.runFor(ofMillis(500)).orders.give(Orders.Kind.ACCEPTING_LOSS, world.in(home));
+    }
+
+    assertFalse(refusals.isEmpty());
+    refusals.forEach(it -> assertTrue(it.contains(advice), it));
+    assertTrue(world.in(home).stream().noneMatch(Machine::hasCommittedItsHome));
+  }
+
+  @Test
+  void aNewLifeWaitsWhileEveryOtherRegionIsDown() {
+    create(3, 1);
+    world.machines.forEach(Machine::cutPower);
+    var replacement = new Replacement(world, home, true);
+    far.forEach(Machine::takeNewFile);
+    replacement.fresh.forEach(Machine::start);
+
+    replacement.order();
+    world.runFor(ofSeconds(20));
+
+    assertFalse(replacement.hasFormed());
+    assertWaitsForConfirmation(replacement.fresh);
+    store(far.getFirst().start());
+  }
+
+  private static void assertWaitsForConfirmation(List<Machine> machines) {
+    for (var machine : machines) {
+      String why = String.valueOf(machine.process.report().notReady());
+      assertTrue(why.contains("waits for another region to confirm"), machine + ": " + why);
+    }
+  }
+
+  @Test
+  void aClusterOfOneRegionNeedsNoConfirmation() {
+    world = World.running(Settings.of(3), 1);
+    world.machines.forEach(Machine::cutPower);
+
+    new Replacement(world, world.topology.regions().getFirst(), true).carryOut();
+
+    world.settle();
+  }
+
+  @Test
+  void serveFormWaitsForConfirmationToo() {
+    create(3, 1);
+    world.judge.excuseLoss(home);
+    world.raiseLife(home);
+    old.forEach(it -> it.wipe().takeNewFile());
+    old.forEach(Machine::start);
+    world.runFor(ofSeconds(20));
+    assertWaitsForConfirmation(old);
+
+    far.forEach(Machine::takeNewFile);
+
+    world.settle();
+  }
+
+  /** The real home has an outage, and then a rolling restart, while the other machines call. */
+  @ParameterizedTest
+  @CsvSource({
+    "ACCEPTING_LOSS, false", "ACCEPTING_LOSS, true", "UNCONFIRMED, false", "UNCONFIRMED, true"
+  })
+  void machinesThatOnlyTheirOwnFileListsTakeNoPublishAndFenceNobody(
+      Orders.Kind order, boolean wasReplacedBefore) {
+    create(3, 3);
+    if (wasReplacedBefore) loseAndReplace(true);
+    var real = world.in(home);
+    var viewer = world.view(List.of(topic), far);
+    var last = store(far.getFirst());
+    var site = rehearse(order);
+    assertEquals(order == Orders.Kind.UNCONFIRMED, site.hasFormed());
+
+    real.forEach(Machine::kill);
+    assertNothingIsStoredThrough(far.getFirst());
+    real.forEach(Machine::start);
+    assertEquals(after(last), store(far.getFirst()));
+    for (var machine : real) {
+      machine.kill();
+      store(far.getLast());
+      world.runFor(ofSeconds(3));
+      machine.start();
+      world.settle();
+    }
+
+    assertEquals(last.epoch(), store(far.getFirst()).epoch());
+    assertEquals(List.of(), viewer.resets);
+  }
+
+  private StandbySite rehearse(Orders.Kind order) {
+    world.wires.answersCallers = true;
+    var site = new StandbySite(world, home);
+    site.machines.forEach(Machine::start);
+    site.keepOrdering(order);
+    world.runFor(ofSeconds(10));
+    return site;
+  }
+
+  @Test
+  void aReplacementThatWasGivenUpAcknowledgesNothing() {
+    create(3, 1);
+    old.forEach(Machine::kill);
+    var site = rehearse(Orders.Kind.ACCEPTING_LOSS);
+
+    old.forEach(Machine::start);
+
+    assertNothingIsStoredThrough(site.machines.getFirst());
+    assertWaitsForConfirmation(site.machines);
+  }
+
+  @Test
+  void norDoesItOnceOtherMachinesAreListedUnderItsNumber() {
+    create(3, 1);
+    var site = rehearse(Orders.Kind.ACCEPTING_LOSS);
+
+    loseAndReplace(true);
+
+    assertEquals(2, world.topology.life(home));
+    assertUndisturbedFor(ofSeconds(10));
+    world.in(home).forEach(Machine::kill);
+    assertNothingIsStoredThrough(far.getFirst());
+    assertFalse(site.hasFormed());
+  }
+
+  @Test
+  void aStandbySiteOfTwoRegionsDoesNotConfirmItself() {
+    create(3, 1);
+    var other = far.getFirst().region;
+    var sites = List.of(new StandbySite(world, home), new StandbySite(world, other));
+    var all = sites.stream().flatMap(it -> it.machines.stream()).toList();
+    var file = world.topology.withLife(home, 2).withLife(other, 2);
+    all.forEach(it -> it.takeFile(file, all));
+
+    all.forEach(Machine::start);
+    sites.forEach(it -> it.keepOrdering(Orders.Kind.ACCEPTING_LOSS));
+    world.runFor(ofSeconds(20));
+
+    sites.forEach(it -> assertFalse(it.hasFormed()));
+  }
+
+  @Test
+  void anUnconfirmedHomeThatWasGivenUpIsFencedByTheNextNumber() {
+    create(3, 1);
+    var abandoned = abandonOneAndLoseTheNext();
+
+    abandoned.mend.run();
+
+    assertFencedForGood(abandoned.machines);
+  }
+
+  /** Its session comes up, while the link that would fence it is yet to be dialled. */
+  @Test
+  void anAbandonedReplacementIsPassedNoPublishAndResetsNoViewer() {
+    create(3, 1);
+    var abandoned = abandonOneAndLoseTheNext();
+    var viewer = world.view(List.of(topic), far);
+    world.runFor(ofSeconds(3));
+    abandoned.machines.forEach(it -> world.wires.path(it, far.getFirst()).hasStaleName = true);
+
+    abandoned.mend.run();
+
+    assertNothingIsStoredThrough(far.getFirst());
+    assertEquals(List.of(), viewer.resets);
+  }
+
+  @Test
+  void norByARegionThatOnlyHeardOfTheRightOne() {
+    create(3, 1, 1);
+    var third = world.in(2);
+    third.forEach(Machine::kill);
+    var abandoned = abandonOneAndLoseTheNext();
+    third.forEach(Machine::start);
+    world.runFor(ofSeconds(5));
+    world.cut(abandoned.machines, far);
+
+    abandoned.mend.run();
+
+    assertNothingIsStoredThrough(third.getFirst());
+    abandoned.machines.forEach(it -> assertTrue(isFenced(it)));
+  }
+
+  /** Only datagrams pass between the other two regions, so the third is told nothing. */
+  @Test
+  void norThroughARegionThatKnowsOfNeither() {
+    create(3, 1, 1);
+    var third = world.in(2).getFirst().kill();
+    var abandoned = abandonOneAndLoseTheNext();
+    world.wires.path(third, far.getFirst()).hasStaleName = true;
+    world.wires.path(far.getFirst(), third).hasStaleName = true;
+    world.cut(abandoned.machines, far);
+
+    abandoned.mend.run();
+    third.start();
+    world.runFor(PROMISED);
+
+    assertNothingIsStoredThrough(far.getFirst());
+  }
+
+  private record Abandoned(List<Machine> machines, Runnable mend) {}
+
+  /** The first replacement works out of reach. The second is confirmed, and its machines then stop. */
+  private Abandoned abandonOneAndLoseTheNext() {
+    world.wires.answersCallers = true;
+    old.forEach(Machine::cutPower);
+    var unseen = new Replacement(world, home, true).unconfirmed();
+    var mend = world.isolate(unseen.fresh);
+    unseen.carryOut();
+    replace(true).fresh.forEach(Machine::kill);
+    return new Abandoned(unseen.fresh, mend);
+  }
+
+  /** The guide is practised far away, on a backup of the other region too. */
+  @Test
+  void aFolderFromADrillFencesNobody() {
+    create(3, 3);
+    var stray = far.getLast();
+    try (var drill = World.running(Settings.of(3, 3), 1)) {
+      drill.in(0).forEach(Machine::cutPower);
+      new Replacement(drill, home, true).carryOut();
+      drill.settle().runFor(PROMISED);
+      world.judge.historyIsLost = true;
+
+      stray.cutPower().restoreBlocks(drill.in(1).getLast().kill().snapshot()).start();
+    }
+
+    assertUndisturbedFor(ofSeconds(20));
+    stray.wipe();
+    old.forEach(it -> it.kill().start());
+    world.settle();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void oneMachineOnAWronglyRaisedFileStopsNoHome(int region, boolean isEmpty) {
+    create(3, 3);
+    var before = store(far.getFirst());
+    var machine = world.in(region).getLast();
+    (isEmpty ? machine.wipe() : machine.kill()).takeFile(world.topology.withLife(home, 2), old);
+
+    machine.start();
+    world.runFor(ofSeconds(20));
+
+    assertEquals(after(before), store(far.getFirst()));
+    assertEquals(after(after(before)), store(old.getFirst()));
+    (isEmpty ? machine.wipe() : machine.kill()).takeNewFile();
+    world.settle();
+  }
+
+  @Test
+  void aHomeThatFormsAgainUnderItsNumberFencesNobody() {
+    create(3, 1);
+    world.judge.excuseLoss(home);
+
+    old.forEach(Machine::wipe);
+
+    world.settle().runFor(PROMISED);
+    assertEquals(List.of(), far.getFirst().process.report().oldMachines());
+  }
+
+  @Test
+  void aMachineThatIsFormedAloneWithTheOrderFencesNobody() {
+    create(3, 1);
+    world.judge.historyIsLost = true;
+    var lone = old.getFirst();
+    var rest = old.subList(1, 3);
+    world.cut(List.of(lone), rest);
+    var mend = world.cut(rest, far);
+    world.orders.areWaived = false;
+    lone.wipe().listing(List.of(lone)).start();
+    world.orders.giveWithItsOwnFile(lone, Orders.Kind.UNCONFIRMED);
+    store(lone);
+    world.runFor(ofSeconds(20));
+
+    mend.run();
+
+    store(rest.getFirst());
+    world.runFor(PROMISED);
+    rest.forEach(it -> assertFalse(isFenced(it)));
+  }
+}
