@@ -89,7 +89,8 @@ public final class ConfigFiles {
         replicas,
         lanes,
         world.topology.layout(),
-        world.topology.residency());
+        world.topology.residency(),
+        world.topology.lives());
   }
 
   public Config holding(Config file, Duration maxHold) {

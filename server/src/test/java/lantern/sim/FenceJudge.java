@@ -43,7 +43,8 @@ final class FenceJudge implements Watcher {
   /** A process is given a publish. Gives the check for its outcomes. */
   Consumer<List<Outcome>> asked(Program via, List<Draft> drafts) {
     if (!(via instanceof Instance process) || world.oldMachines.isEmpty()) return _ -> {};
-    var known = drafts.stream().map(it -> process.replica.fence().known(it.topic().home())).toList();
+    var known =
+        drafts.stream().map(it -> process.replica.fence().known(it.topic().home())).toList();
     return outcomes -> {
       for (int i = 0; i < known.size(); i++) {
         require(

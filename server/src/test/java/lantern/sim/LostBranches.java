@@ -6,8 +6,8 @@ import lantern.base.cluster.LaneId;
 
 /**
  * Plays the operator for a block snapshot from before its home lost its history. That folder looks
- * sound, so its replica keeps it. It is emptied only once the replica says that it is a stray,
- * and only if the judge agrees that the home has given its entries up.
+ * sound, so its replica keeps it. It is emptied only once the replica says that it is a stray, and
+ * only if the judge agrees that the home has given its entries up.
  */
 final class LostBranches {
   private LostBranches() {}

@@ -119,7 +119,9 @@ public final class Machine extends Host {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     world.topology.regions().forEach(it -> regions.put(it, world.topology.replicas(it)));
     regions.put(region, replicas.stream().map(it -> it.id).toList());
-    ownFile = new Topology(regions, world.topology.laneCounts(), world.topology.layout()).with(file().lives());
+    ownFile =
+        new Topology(regions, world.topology.laneCounts(), world.topology.layout())
+            .with(file().lives());
     return this;
   }
 

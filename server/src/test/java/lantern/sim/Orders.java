@@ -59,7 +59,8 @@ public final class Orders {
   }
 
   private Optional<String> give(Topology file, Kind kind, Machine to) {
-    var order = new Change.Form(file.replicas(to.region), kind != Kind.PLAIN, kind == Kind.UNCONFIRMED);
+    var order =
+        new Change.Form(file.replicas(to.region), kind != Kind.PLAIN, kind == Kind.UNCONFIRMED);
     var refusal = to.process.change(order);
     if (refusal.isEmpty()) ordered.add(to.process);
     if (kind == Kind.UNCONFIRMED) needNoConfirmation.add(to);

@@ -31,7 +31,8 @@ public final class StandbySite {
   /** Repeats {@code lantern form --accept-loss} for as long as the world lasts. */
   public StandbySite keepOrdering(Orders.Kind kind) {
     var first = machines.getFirst();
-    if (kind == Orders.Kind.UNCONFIRMED) world.useLife(first.region, first.file().life(first.region));
+    if (kind == Orders.Kind.UNCONFIRMED)
+      world.useLife(first.region, first.file().life(first.region));
     for (var machine : machines) {
       if (machine.isUp()) world.orders.giveWithItsOwnFile(machine, kind);
     }

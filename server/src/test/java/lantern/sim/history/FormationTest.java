@@ -23,8 +23,8 @@ import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
 import lantern.replication.relay.Inspection;
 import lantern.sim.Machine;
-import lantern.sim.RelayJudge;
 import lantern.sim.Orders;
+import lantern.sim.RelayJudge;
 import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
@@ -56,7 +56,9 @@ class FormationTest {
   private Set<String> order(boolean acceptsLoss) {
     var refusals = new HashSet<String>();
     for (int round = 0; round < 20; round++) {
-      refusals.addAll(world.orders.give(acceptsLoss ? Orders.Kind.UNCONFIRMED : Orders.Kind.PLAIN, world.machines));
+      refusals.addAll(
+          world.orders.give(
+              acceptsLoss ? Orders.Kind.UNCONFIRMED : Orders.Kind.PLAIN, world.machines));
       world.runFor(ofMillis(250));
     }
     return refusals;

@@ -1,42 +1,24 @@
 package lantern.sim.history;
 
-import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
-import lantern.base.peer.Service;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
-import lantern.replication.fence.OldMachine;
-import lantern.sim.GatewayHost;
 import lantern.sim.Host;
 import lantern.sim.Machine;
-import lantern.sim.Orders;
 import lantern.sim.Replacement;
 import lantern.sim.Settings;
-import lantern.sim.StandbySite;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first region is lost and formed again. The judges require that no sound home is fenced. */
 abstract class LostHome {

@@ -1,42 +1,22 @@
 package lantern.sim.history;
 
-import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import lantern.KnownBug;
-import lantern.base.admission.Outcome;
-import lantern.base.cluster.Region;
-import lantern.base.peer.Service;
-import lantern.base.topic.Cursor;
-import lantern.base.topic.Topic;
-import lantern.replication.fence.OldMachine;
-import lantern.sim.GatewayHost;
-import lantern.sim.Host;
 import lantern.sim.Machine;
 import lantern.sim.Orders;
 import lantern.sim.Replacement;
 import lantern.sim.Settings;
 import lantern.sim.StandbySite;
 import lantern.sim.World;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a raised life may begin, and what one that was never meant to does to the real home. */
 class NewLifeTest extends LostHome {
@@ -76,7 +56,8 @@ class NewLifeTest extends LostHome {
   private void assertOrderIsRefused(String advice) {
     var refusals = Set.<String>of();
     for (int i = 0; i < 20; i++) {
-      refusals = world.runFor(ofMillis(500)).orders.give(Orders.Kind.ACCEPTING_LOSS, world.in(home));
+      refusals =
+          world.runFor(ofMillis(500)).orders.give(Orders.Kind.ACCEPTING_LOSS, world.in(home));
     }
 
     assertFalse(refusals.isEmpty());
@@ -135,7 +116,10 @@ class NewLifeTest extends LostHome {
   /** The real home has an outage, and then a rolling restart, while the other machines call. */
   @ParameterizedTest
   @CsvSource({
-    "ACCEPTING_LOSS, false", "ACCEPTING_LOSS, true", "UNCONFIRMED, false", "UNCONFIRMED, true"
+    "ACCEPTING_LOSS, false",
+    "ACCEPTING_LOSS, true",
+    "UNCONFIRMED, false",
+    "UNCONFIRMED, true"
   })
   void machinesThatOnlyTheirOwnFileListsTakeNoPublishAndFenceNobody(
       Orders.Kind order, boolean wasReplacedBefore) {
@@ -274,7 +258,9 @@ class NewLifeTest extends LostHome {
 
   private record Abandoned(List<Machine> machines, Runnable mend) {}
 
-  /** The first replacement works out of reach. The second is confirmed, and its machines then stop. */
+  /**
+   * The first replacement works out of reach. The second is confirmed, and its machines then stop.
+   */
   private Abandoned abandonOneAndLoseTheNext() {
     world.wires.answersCallers = true;
     old.forEach(Machine::cutPower);
