@@ -1,4 +1,5 @@
 package lantern.base.config;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -63,6 +64,33 @@ class ConfigTest {
 
     var refusal = assertThrows(ConfigException.class, () -> load(text.toString().getBytes(UTF_8)));
     assertTrue(refusal.getMessage().contains("at most 32 regions"), refusal.getMessage());
+  }
+
+  @Test
+  void aHomeIsInItsFirstLifeUnlessTheFileRaisesIt() throws IOException {
+    var plain = load(GOOD.getBytes(UTF_8));
+    var first = load((GOOD + "lives: {sydney: 1}").getBytes(UTF_8));
+    var raised = load((GOOD + "lives: {sydney: 12, no: 1}").getBytes(UTF_8));
+
+    assertEquals(plain.id(), first.id());
+    assertNotEquals(plain.id(), raised.id());
+    assertEquals("lives: {sydney: 12}", raised.topology().copy().lives().line());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "2 | a number for each home",
+        "{sydney: 0} | expected 1 to 999999",
+        "{sydney: 1000000} | expected 1 to 999999",
+        "{sidney: 2} | sydney"
+      })
+  void aWrongLifeIsRefused(String lives, String says) {
+    byte[] file = (GOOD + "lives: " + lives).getBytes(UTF_8);
+
+    var refusal = assertThrows(ConfigException.class, () -> load(file));
+    assertTrue(refusal.getMessage().contains(says), refusal.getMessage());
   }
 
   @Test

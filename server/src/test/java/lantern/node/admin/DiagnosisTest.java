@@ -29,6 +29,25 @@ class DiagnosisTest {
   }
 
   @Test
+  void aWronglyRaisedFileIsNamedWithItsCure() {
+    sydney.lives = List.of(new LifeView("lisbon", 2, 1, 1));
+    assertProblems(
+        "its config file alone raises lisbon to life 2, so it does not work with that home. If that is a mistake, put the number in `lives` back, which loses nothing. Otherwise give every process the file");
+
+    sydney.lives = List.of(new LifeView("lisbon", 2, 2, 1));
+    assertProblems(
+        "its config file raises lisbon to life 2, which fences that home's folders of life 1. To replace the home, start its replicas on empty folders. If it is a mistake, no event is lost: give every process `lives` with `lisbon: 3`, and restart that home's replicas with their folders marked as restored");
+  }
+
+  @Test
+  void soIsAFileThatHasMissedALife() {
+    lisbon.life = 2;
+    lisbon.lives = List.of(new LifeView("lisbon", 2, 2, 1));
+
+    assertProblems("its config file lacks life 2 of lisbon; give it today's");
+  }
+
+  @Test
   void aNewRegionThatReachesAHomeIsToldToWait() {
     sydney.peers = peers(List.of(), List.of("lisbon"));
     for (String state : List.of("cut_off", "lagging")) {

@@ -37,6 +37,16 @@ class UpgradeViewTest {
   }
 
   @Test
+  void offersNoWayBackOnceALifeIsRaised() {
+    lisbon.upgrade = sydney.upgrade = new Upgrade(3, 3, 4, null, 61_000, null);
+    assertTrue(view(0).canGoBack());
+
+    sydney.lives = List.of(new LifeView("lisbon", 2, 2, 2));
+
+    assertFalse(view(0).canGoBack());
+  }
+
+  @Test
   void givesTheLongestTrialThatIsLeft() {
     lisbon.upgrade = new Upgrade(3, 3, 4, null, 0, null);
     sydney.upgrade = new Upgrade(3, 3, 4, null, 61_000, null);

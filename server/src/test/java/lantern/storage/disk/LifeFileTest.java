@@ -1,0 +1,114 @@
+package lantern.storage.disk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.base.cluster.FolderLife;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LifeFileTest {
+  private static final Region HOME = new Region("lisbon");
+  private static final Topology FILE =
+      new Topology(new LinkedHashMap<>(Map.of(HOME, List.of(new ReplicaId("lisbon-1")))), 1);
+  private static final FolderLife FENCED = new FolderLife(2, true, 3);
+
+  @TempDir private Path folder;
+
+  private FolderLife open(int filed, boolean isMarked, boolean hasEntries) throws IOException {
+    try (var volume = new FileVolume(folder, _ -> {})) {
+      var life = new LifeFile(volume, false, isMarked, () -> {});
+      life.claim(HOME, FILE.withLife(HOME, filed), isMarked, hasEntries);
+      if (life.isDue()) life.store();
+      return life.kept();
+    }
+  }
+
+  private void keep(FolderLife next) throws IOException {
+    try (var volume = new FileVolume(folder, _ -> {})) {
+      var life = new LifeFile(volume, false, false, () -> {});
+      life.keep(next);
+      assertEquals(FolderLife.FIRST, life.kept());
+      life.store();
+    }
+  }
+
+  @Test
+  void aFirstLifeNeedsNoFileAndARaisedNumberDoesNotChangeIt() throws IOException {
+    assertEquals(FolderLife.FIRST, open(1, false, false));
+    assertEquals(FolderLife.FIRST, open(2, false, true));
+    assertFalse(Files.exists(folder.resolve("life")));
+  }
+
+  @Test
+  void anEmptyFolderTakesTheFilesNumberAndKeepsIt() throws IOException {
+    assertEquals(new FolderLife(3, false, 0), open(3, false, false));
+    assertEquals(new FolderLife(2, false, 0), open(2, false, false));
+    assertEquals(new FolderLife(2, false, 0), open(3, false, true));
+  }
+
+  @Test
+  void aMarkLiftsAFenceOnlyUnderItsNumberOrAHigherOne() throws IOException {
+    keep(FENCED);
+
+    assertEquals(FENCED, open(3, false, true));
+    assertTrue(open(2, true, true).isFenced());
+    assertEquals(new FolderLife(3, false, 3), open(3, true, true));
+  }
+
+  @Test
+  void aFileWithALowerNumberIsRefusedWithTheLineThatItLacks() throws IOException {
+    keep(FENCED);
+
+    var refusal = assertThrows(IOException.class, () -> open(1, false, true));
+    assertTrue(refusal.getMessage().contains("`lives: {lisbon: 2}`"), refusal.getMessage());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"life", "life.copy"})
+  void oneDamagedCopyIsMendedFromTheOther(String name) throws IOException {
+    keep(FENCED);
+    damage(name);
+
+    assertEquals(FENCED, open(2, false, true));
+    assertEquals(-1, Files.mismatch(folder.resolve("life"), folder.resolve("life.copy")));
+  }
+
+  @Test
+  void twoStopTheStartUntilTheFolderIsMarked() throws IOException {
+    keep(FENCED);
+    damage("life");
+    damage("life.copy");
+
+    assertThrows(IOException.class, () -> open(2, false, true));
+    assertEquals(new FolderLife(4, false, 0), open(4, true, true));
+  }
+
+  @Test
+  void aReadThatFailsStopsTheStart() throws IOException {
+    keep(FENCED);
+    Files.delete(folder.resolve("life"));
+    Files.createDirectory(folder.resolve("life"));
+
+    assertThrows(IOException.class, () -> open(2, false, true));
+  }
+
+  private void damage(String name) throws IOException {
+    byte[] bytes = Files.readAllBytes(folder.resolve(name));
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(folder.resolve(name), bytes);
+  }
+}
