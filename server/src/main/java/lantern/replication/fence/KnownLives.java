@@ -1,8 +1,6 @@
 package lantern.replication.fence;
 
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import lantern.base.cluster.Lives;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
@@ -17,8 +15,8 @@ final class KnownLives {
 
   private final Topology topology;
   private final boolean mayBeADrills;
-  private final Map<Region, Integer> known = new ConcurrentHashMap<>();
-  private final Map<Region, Integer> logged = new ConcurrentHashMap<>();
+  private volatile Lives known = Lives.UNSTATED;
+  private volatile Lives logged = Lives.UNSTATED;
 
   /**
    * @param mayBeADrills the folder has just been copied or marked, so its logs alone bar nobody
@@ -26,23 +24,29 @@ final class KnownLives {
   KnownLives(Topology topology, boolean mayBeADrills) {
     this.topology = topology;
     this.mayBeADrills = mayBeADrills;
-    // A region that is removed and added again starts afresh.
-    topology.follow(() -> known.keySet().retainAll(topology.regions()));
+    topology.follow(this::forgetRemoved);
+  }
+
+  /** A region that is removed and added again starts afresh. */
+  private void forgetRemoved() {
+    for (var home : known.raised().keySet()) {
+      if (!topology.has(home)) known = known.with(home, Lives.FIRST);
+    }
   }
 
   int of(Region home) {
-    return known.getOrDefault(home, Lives.FIRST);
+    return known.of(home);
   }
 
   /** The only life of another home that this replica works with. One source is enough for that. */
   int admitted(Region home) {
     int stated = Math.max(topology.life(home), of(home));
-    return mayBeADrills ? stated : Math.max(stated, logged.getOrDefault(home, Lives.FIRST));
+    return mayBeADrills ? stated : Math.max(stated, logged.of(home));
   }
 
   /** Takes the number in this replica's copy of another home's log. */
   void noteLogged(Region home, int life) {
-    logged.put(home, life);
+    if (life != logged.of(home)) logged = logged.with(home, life);
     second(home, life);
   }
 
@@ -53,14 +57,13 @@ final class KnownLives {
 
   void learn(Region home, int life) {
     if (life <= of(home) || !topology.has(home)) return;
-    known.put(home, life);
+    known = known.with(home, life);
     LOG.log(System.Logger.Level.INFO, "{0} is in life {1}", home, String.valueOf(life));
   }
 
   List<HomeLife> raised() {
     return topology.regions().stream()
-        .map(
-            it -> new HomeLife(it, topology.life(it), of(it), logged.getOrDefault(it, Lives.FIRST)))
+        .map(it -> new HomeLife(it, topology.life(it), of(it), logged.of(it)))
         .filter(it -> !it.equals(HomeLife.first(it.home())))
         .toList();
   }
