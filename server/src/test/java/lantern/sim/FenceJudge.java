@@ -75,7 +75,10 @@ final class FenceJudge implements Watcher {
     var machine = process.machine;
     int present = world.topology.life(machine.region);
     if (process.topology.life(machine.region) != present) return true;
-    return process.disk.life().kept().number() < present
+    var folder = process.disk.life().kept();
+    // An empty folder stops while it records the number that its file has just been given.
+    if (!machine.hasCommittedItsHome() && !folder.isFenced()) return true;
+    return folder.number() < present
         && (machine.hasOldFolder || machine.wasDamaged || !machine.hasCommittedItsHome());
   }
 
@@ -115,6 +118,7 @@ final class FenceJudge implements Watcher {
             .allMatch(
                 it ->
                     isSound(old, it)
+                        && !world.wires.path(old, it).hasStaleName
                         && isSound(it, old)
                         && it.process.replica.fence().known(old.region) > old.process.life());
   }

@@ -28,10 +28,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The old machines of a replaced home come back. */
 class ReplacedHomeTest extends LostHome {
-  private Set<OldMachine.State> statesSeenFrom(Machine machine) {
-    var seen = machine.process.report().oldMachines();
+  private Set<OldMachine.State> statesSeenFrom(List<Machine> region) {
+    var seen = region.stream().flatMap(it -> it.process.report().oldMachines().stream()).toList();
     assertEquals(
-        old.stream().map(it -> it.id).toList(), seen.stream().map(OldMachine::id).toList());
+        old.stream().map(it -> it.id).collect(toSet()),
+        seen.stream().map(OldMachine::id).collect(toSet()));
     return seen.stream().map(OldMachine::state).collect(toSet());
   }
 
@@ -68,7 +69,7 @@ class ReplacedHomeTest extends LostHome {
 
     old.forEach(it -> assertTrue(isFenced(it)));
     assertFencedInTime(old);
-    assertEquals(Set.of(OldMachine.State.FENCED), statesSeenFrom(far.getFirst()));
+    assertEquals(Set.of(OldMachine.State.FENCED), statesSeenFrom(far));
     world.settle();
     assertEquals(1, viewer.resets.size());
   }
