@@ -195,7 +195,7 @@ final class Silences {
                 || isFull(path.bottleneck)
                 || isFull(path.egress);
         if (from.region.equals(to.region)) {
-          if (isFaulty || isAway) troubledAtNanos[regionOf(from)] = nowNanos;
+          if (isFaulty || isAway || areOfTwoLives(from, to)) troubledAtNanos[regionOf(from)] = nowNanos;
         } else {
           if (isAway && process != null) sentDatagram(from, to);
           if (isFaulty)
@@ -243,6 +243,12 @@ final class Silences {
   private long toldAtNanos(Machine from, Machine to) {
     var back = world.wires.path(to, from);
     return world.time.nowNanos() + LEASE_NANOS + back.delayNanos + back.extraNanos;
+  }
+
+  /** Listed neighbours have no link while their config files have given them different numbers. */
+  private static boolean areOfTwoLives(Machine one, Machine other) {
+    return one.isUp() && other.isUp() && !one.isOld && !other.isOld
+        && one.process.life() != other.process.life();
   }
 
   private static boolean isFull(SharedCap cap) {

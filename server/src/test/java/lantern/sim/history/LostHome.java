@@ -16,6 +16,7 @@ import lantern.base.topic.Topic;
 import lantern.sim.Host;
 import lantern.sim.Machine;
 import lantern.sim.Replacement;
+import lantern.sim.Seeds;
 import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
@@ -31,7 +32,9 @@ abstract class LostHome {
   Topic topic;
 
   void create(Integer... replicas) {
-    world = World.running(Settings.of(replicas), 1);
+    world = new World(Settings.of(replicas), 1);
+    Seeds.showProductLog(world);
+    world.settle();
     old = world.in(0);
     far = world.in(1);
     home = old.getFirst().region;

@@ -17,6 +17,7 @@ import lantern.sim.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a raised life may begin, and what one that was never meant to does to the real home. */
 class NewLifeTest extends LostHome {
@@ -157,6 +158,19 @@ class NewLifeTest extends LostHome {
   }
 
   @Test
+  void aDrillFencesNobodyThoughTheRealHomeIsDown() {
+    create(3, 1);
+    var before = store(far.getFirst());
+    rehearse(Orders.Kind.UNCONFIRMED);
+
+    old.forEach(Machine::kill);
+    assertNothingIsStoredThrough(far.getFirst());
+    old.forEach(Machine::start);
+
+    assertEquals(after(before), store(far.getFirst()));
+  }
+
+  @Test
   void aReplacementThatWasGivenUpAcknowledgesNothing() {
     create(3, 1);
     old.forEach(Machine::kill);
@@ -180,6 +194,38 @@ class NewLifeTest extends LostHome {
     world.in(home).forEach(Machine::kill);
     assertNothingIsStoredThrough(far.getFirst());
     assertFalse(site.hasFormed());
+  }
+
+  @Test
+  void oneThatBeganUnconfirmedStopsOnceOtherMachinesHaveItsNumber() {
+    create(3, 1);
+    var site = new StandbySite(world, home);
+    var mend = world.isolate(site.machines);
+    loseAndReplace(true);
+    site.machines.forEach(Machine::start);
+    site.keepOrdering(Orders.Kind.UNCONFIRMED);
+    world.runUntil("it has formed", site::hasFormed);
+
+    mend.run();
+
+    assertFencedInTime(site.machines);
+    assertUndisturbedFor(PROMISED);
+  }
+
+  /** Its session comes up, while the link that would stop it is yet to be dialled. */
+  @Test
+  void anUnconfirmedHomeIsPassedNoPublishUnderTheListedNumber() {
+    create(3, 1);
+    world.wires.answersCallers = true;
+    var site = new StandbySite(world, home);
+    site.machines.forEach(it -> world.wires.path(it, far.getFirst()).hasStaleName = true);
+    loseAndReplace(true).fresh.forEach(Machine::kill);
+
+    site.machines.forEach(Machine::start);
+    site.keepOrdering(Orders.Kind.UNCONFIRMED);
+    world.runUntil("it has formed", site::hasFormed);
+
+    assertNothingIsStoredThrough(far.getFirst());
   }
 
   @Test
@@ -291,9 +337,23 @@ class NewLifeTest extends LostHome {
     world.settle();
   }
 
+  @Test
+  void oneMachineOnAWronglyRaisedFileStopsNoHome() {
+    startOneOnARaisedFile(1, false);
+  }
+
+  @Test
+  void norDoesOneOfThatHome() {
+    startOneOnARaisedFile(0, false);
+  }
+
   @ParameterizedTest
-  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
-  void oneMachineOnAWronglyRaisedFileStopsNoHome(int region, boolean isEmpty) {
+  @ValueSource(ints = {0, 1})
+  void norOneOnAnEmptyFolder(int region) {
+    startOneOnARaisedFile(region, true);
+  }
+
+  private void startOneOnARaisedFile(int region, boolean isEmpty) {
     create(3, 3);
     var before = store(far.getFirst());
     var machine = world.in(region).getLast();

@@ -309,6 +309,21 @@ class ReplacedHomeTest extends LostHome {
     assertFencedForGood(old);
   }
 
+  /** Only its config file tells it, and no neighbour or log agrees. */
+  @Test
+  void soDoesOneThatNeverMetTheNewHome() {
+    create(3, 1);
+    old.forEach(Machine::cutPower);
+    new Replacement(world, home, true);
+    far.getFirst().kill().takeNewFile();
+
+    far.getFirst().start();
+    old.forEach(Machine::start);
+
+    assertNothingIsStoredThrough(far.getFirst());
+    assertFencedForGood(old);
+  }
+
   /** Its recovery waits for the third replica. */
   @Test
   void soDoesARestoredOneThatHasYetToRecover() {

@@ -169,6 +169,17 @@ class RestoredLifeTest extends LostHome {
     assertFencedForGood(second);
   }
 
+  @Test
+  void aFolderOfTheNewLifeRefusesTheOldFile() {
+    create(3, 1);
+    var oldFile = world.topology.copy();
+    var machine = loseAndReplace(true).fresh.getFirst();
+
+    machine.kill().takeFile(oldFile, old);
+
+    assertFalse(machine.start().isUp());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"copied", "by blocks", "reverted"})
   void anOldFolderThatIsNotMarkedStaysFencedOnANewMachine(String how) {
