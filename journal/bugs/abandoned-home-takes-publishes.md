@@ -11,7 +11,7 @@
 | Each replica believes only the tenure that it found itself | A region that is cut from the home would refuse it for good, once that had been restored or formed again |
 | Also believe the tenure of its own copy | The abandoned home can feed that copy, and some replicas keep none |
 | Compare the addresses in the two config files | An abandoned machine may be given the new file too |
-| Replicas tell each other what they have found, from a home's first order on | Chosen, as [heirs](../../design/fence.md#heirs). It replaces `foundTenure` and a second map of ordered tenures |
+| Replicas tell each other what they have found, from a home's first order on | Chosen, as heirs. It replaces `foundTenure` and a second map of ordered tenures |
 | Judge only links | A tunnel can pass through a third region, and a link that was opened before the home formed names no tenure. So a tunnel's credentials name it too |
 
 **Also changed.** A region that has only been told of an heir now has the abandoned home stand aside, unless its own file is stale. So does one whose caller looks restored. A home no longer has 5 s from its forming to be dialled, but 3 s from being told: one seed in 150 had a replica restart just after forming, and stand aside before the dial came.

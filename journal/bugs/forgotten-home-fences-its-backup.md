@@ -4,7 +4,7 @@
 
 **Found by** seed 730 of `faults`. Virginia lost its disks, was formed again by an order, and half a second later was restored from backups of its first life. Lisbon, the only other region, then lost its disks too. Virginia never took a publish again.
 
-**Cause.** A backup of a replaced home is [taken back](../../design/fence.md#restoring-a-replaced-home) only when a replica dials it at an address where that replica had itself found a later home. Replicas tell each other which homes were replaced, but not where they found one. So the fence can outlive every record that would lift it.
+**Cause.** A backup of a replaced home is taken back only when a replica dials it at an address where that replica had itself found a later home. Replicas tell each other which homes were replaced, but not where they found one. So the fence can outlive every record that would lift it.
 
 **Why it is not fixed.** With no such record, a restored backup looks just like a copy of an old machine at its old address, which must stay fenced. A fix would have replicas tell each other those addresses, or give the operator an order. It was found too late to change the fence's messages.
 

@@ -8,7 +8,7 @@
 
 **Why it stayed open.** The region is called by an ordered tenure that it has never found, and that names no predecessor. It sees just the same if that is the newest home, formed out of reach, and its own file is stale. We looked for a fact that tells the two apart, and found only wall clocks.
 
-**Fix.** The two need not be told apart if stopping can be undone. Such a home [stands aside](../../design/fence.md#standing-aside) until a region's file lists it. The price is that the newest home stops too, if it was formed out of reach, no region has its file, and their files list an earlier replacement.
+**Fix.** The two need not be told apart if stopping can be undone. Such a home stands aside until a region's file lists it. The price is that the newest home stops too, if it was formed out of reach, no region has its file, and their files list an earlier replacement.
 
 We also weighed stopping whenever one region disagrees. One stale file would then stop both homes, so any region that lists a home keeps it going.
 
