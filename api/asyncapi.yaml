@@ -16,7 +16,7 @@ channels:
       Each text frame is one JSON object. The close codes are 1012 (stopping), 1013 (full, not ready,
       or too far behind), 4401 (token missing, bad or expired), 1009 (frame too large), 1003 (binary
       frame), 1007 (bad UTF-8 or deflate) and 1008 (bad URL). `openapi.yaml` has the URL's parameters.
-      An offer of `permessage-deflate` is accepted, with no context takeover.
+      An offer of `permessage-deflate` is accepted, with no context takeover, unless the URL has `compress=0`.
     servers: [{ $ref: "#/servers/socket" }]
     messages:
       auth: { $ref: "#/components/messages/auth" }

@@ -181,6 +181,7 @@ paths:
         - $ref: "#/components/parameters/Heartbeat"
         - $ref: "#/components/parameters/Clock"
         - $ref: "#/components/parameters/Movable"
+        - { name: compress, in: query, description: 0 declines the offer of `permessage-deflate`., schema: { type: integer, enum: [0, 1], default: 1 } }
       responses:
         "101": { description: The socket is open. }
         4XX: { $ref: "#/components/responses/Refused" }

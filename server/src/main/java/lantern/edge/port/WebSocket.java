@@ -79,6 +79,10 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
    */
   private static final int INFLATING_TURN_BYTES = 16 * 1024;
 
+  private static final String COMPRESS = "compress";
+  private static final WebSocketCloseStatus NOT_DEFLATE =
+      new WebSocketCloseStatus(1007, "a message did not inflate alone; connect with compress=0");
+
   /** RFC 6455, section 4.2.2: a refused handshake must say which version would do. */
   static final HttpReply BAD_HANDSHAKE =
       HttpReply.of(Refusal.badRequest("connect with a version 13 WebSocket"))
@@ -131,7 +135,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   @Override
   void greet(HttpRequest request) {
-    String extension = Offers.answerToDeflate(request);
+    String extension = declinesDeflate(request) ? "" : Offers.answerToDeflate(request);
     takesDeflate = !extension.isEmpty();
     decoder = new FrameDecoder(wire.valve, takesDeflate);
     wire.channel().pipeline().addLast("frames", decoder).addLast("subscriber", this);
@@ -145,8 +149,18 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     wire.put(response.getBytes(ISO_8859_1));
   }
 
+  /** A browser cannot withhold its offer. */
+  private static boolean declinesDeflate(HttpRequest request) {
+    try {
+      return !Query.of(request.uri()).isOn(COMPRESS, true);
+    } catch (Refusal toldOnceTheSocketIsOpen) {
+      return true;
+    }
+  }
+
   @Override
   void begin(HttpRequest request, Query query, Session session) throws Refusal {
+    query.isOn(COMPRESS);
     if (query.isOn("clock")) pings = new TimedPings(System.nanoTime());
     if (!shard.parts.access().isOn()) {
       authenticated = admit(Verdict.ANYONE, session);
@@ -371,7 +385,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     try {
       text = shard.inflater.inflate(message);
     } catch (DataFormatException notDeflate) {
-      close(WebSocketCloseStatus.INVALID_PAYLOAD_DATA);
+      close(NOT_DEFLATE);
       return;
     }
     if (text == null) {

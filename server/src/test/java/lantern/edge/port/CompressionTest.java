@@ -64,6 +64,31 @@ class CompressionTest {
   }
 
   @Test
+  void aClientThatMustOfferCanDeclineInItsUrl() throws Exception {
+    Caller socket = port.connect();
+    assertFalse(socket.handshake("/v1/ws?clock=0&compress=0", OFFER).head().contains("Extensions"));
+    socket.say("{'type':'subscribe','topic':'lisbon/board'}").expectFrame("subscribed");
+    byte[] large = new Leaderboard(200, 1).next();
+    port.topics.publish(BOARD, large);
+    assertEquals(eventOf(1, large), new String(next(socket).payload(), UTF_8));
+
+    assertTrue(port.connect().handshake("/v1/ws?compress=1", OFFER).head().contains(OFFER));
+    Caller unclear = port.connect().upgradeAt("/v1/ws?compress=no", OFFER);
+    assertEquals("compress is 0 or 1", unclear.expectClose(1008));
+  }
+
+  /** As Safari 15.0 to 15.3 do, whatever was agreed. */
+  @Test
+  void aClientThatRefersToAnEarlierMessageIsToldHowToDecline() throws IOException {
+    // RFC 7692, section 7.2.3.2: "Hello", and then a reference to it.
+    Caller socket = port.webSocket(OFFER);
+    socket.frame(DEFLATED_TEXT, HexFormat.of().parseHex("f248cdc9c90700"));
+    socket.expectFrame("one JSON object");
+    socket.frame(DEFLATED_TEXT, HexFormat.of().parseHex("f200110000"));
+    assertTrue(socket.expectClose(1007).endsWith("connect with compress=0"));
+  }
+
+  @Test
   void onlyALargeEventIsDeflatedAndOnlyForThoseWhoOffer() throws Exception {
     Caller offering = port.viewer(OFFER);
     Caller plain = port.viewer();

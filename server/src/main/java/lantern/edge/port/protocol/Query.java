@@ -37,7 +37,11 @@ public record Query(Map<String, List<String>> parameters) {
   }
 
   public boolean isOn(String name) throws Refusal {
-    return switch (single(name).orElse("0")) {
+    return isOn(name, false);
+  }
+
+  public boolean isOn(String name, boolean byDefault) throws Refusal {
+    return switch (single(name).orElse(byDefault ? "1" : "0")) {
       case "0" -> false;
       case "1" -> true;
       default -> throw Refusal.badRequest(name + " is 0 or 1");
