@@ -7,6 +7,9 @@ import WebSocket from 'ws';
 import { Cluster, until } from '../test/cluster.ts';
 import { startLink } from '../test/link.ts';
 import { Queues } from '../test/queues.ts';
+import { hideNode } from '../typescript/test/fakes.ts';
+
+hideNode();
 
 const [WIDGET, BOARD] = ['lisbon/acme/queues', 'lisbon/acme/board'];
 const SECONDS = 30;

@@ -4,6 +4,7 @@ import { goProgram } from './go-program.ts';
 import { PUBLISHING } from './publishing.ts';
 import { REVOKING } from './revoking.ts';
 import type { Cases } from './scene.ts';
+import { SUBSCRIBING } from './subscribing.ts';
 
 export interface Library {
   name: string;
@@ -11,7 +12,7 @@ export interface Library {
   command(): Promise<string[]>;
   /** It makes tokens, so its adapter takes `sign`. */
   signs?: true;
-  /** Its platform's WebSocket cannot, or it uses none. */
+  /** Its platform's WebSocket cannot, or would on a shared thread pool, or it uses none. */
   cannotDeflate?: true;
   /** The scripted cases, for a variant of a library that does not need them all. */
   cases?: Cases;
@@ -21,7 +22,8 @@ const TYPESCRIPT = ['node', '--import', 'tsx', 'clients/conformance/adapters/typ
 const PYTHON = ['scripts/python', 'clients/conformance/adapters/python.py'];
 
 const ALL: Library[] = [
-  { name: 'typescript', command: async () => TYPESCRIPT },
+  { name: 'typescript', command: async () => TYPESCRIPT, cannotDeflate: true },
+  { name: 'typescript-page', command: async () => [...TYPESCRIPT, 'page'], cases: SUBSCRIBING },
   // The scripted server has no event streams.
   {
     name: 'typescript-streams',

@@ -1,6 +1,6 @@
 import { once } from 'node:events';
 import { createServer, type IncomingMessage, type ServerResponse } from 'node:http';
-import type { AddressInfo } from 'node:net';
+import type { AddressInfo, Socket } from 'node:net';
 import { text } from 'node:stream/consumers';
 import type { TestContext } from 'node:test';
 import { type WebSocket, WebSocketServer } from 'ws';
@@ -44,6 +44,9 @@ export class Peer {
   constructor(
     readonly address: string,
     readonly socket: WebSocket,
+    /** Its client offered compression, and did not decline it in the URL. */
+    readonly mayCompress: boolean,
+    readonly wire: Socket,
   ) {}
 
   send(...frames: (object | string)[]): void {
@@ -124,9 +127,11 @@ export class ScriptedServer {
     http.on('request', (request, response) => {
       this.#post(address, request, response).catch(() => response.destroy());
     });
-    new WebSocketServer({ server: http }).on('connection', (socket) => {
+    new WebSocketServer({ server: http }).on('connection', (socket, request) => {
       if (this.fullAddresses.has(address)) return socket.close(1013);
-      const peer = new Peer(address, socket);
+      const offers = 'sec-websocket-extensions' in request.headers;
+      const declines = /[?&]compress=0/.test(`${request.url}`);
+      const peer = new Peer(address, socket, offers && !declines, request.socket);
       const pings = setInterval(() => peer.send({ type: 'ping' }), 500);
       this.peers.push(peer);
       socket.on('message', (frame) => this.#answer({ peer, ...JSON.parse(String(frame)) }));

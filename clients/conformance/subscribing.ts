@@ -38,7 +38,42 @@ const resumesAfter =
     if (trouble) equal((await client.troubles.first()).code, trouble);
   };
 
+/** Every socket that may be compressed meets this fault, so only a plain one brings the event. */
+const doesWithoutCompression =
+  (fault: (peer: Peer) => void): Cases[string] =>
+  async ({ server, open }) => {
+    server.emit(topic, 1);
+    const step: AskStep = (ask) => (ask.peer.mayCompress ? fault(ask.peer) : server.serve(ask));
+    server.askSteps.push(...range(1_000).map(() => step));
+    deepEqual(await open().subscribe(topic, START).outline(1), events(1));
+    ok(server.peers.filter((peer) => peer.mayCompress).length <= 1);
+  };
+
+/** A whole text frame of one byte, with the bit that says that it is compressed. */
+const COMPRESSED_FRAME = Buffer.from([0xc1, 1, 0]);
+
 export const SUBSCRIBING: Cases = {
+  'compression is declined after a frame that was not agreed on': doesWithoutCompression(
+    ({ wire }) => wire.write(COMPRESSED_FRAME),
+  ),
+  'compression is declined after a request that did not inflate': doesWithoutCompression(
+    ({ socket }) => socket.close(1007),
+  ),
+  'compression is declined after a proxy has cut a new socket': doesWithoutCompression(
+    ({ socket }) => socket.terminate(),
+  ),
+
+  async 'a socket that keeps closing is reported'({ server, open }) {
+    const step: AskStep = ({ peer }) => {
+      peer.send(subscribed(0));
+      peer.socket.close(1002);
+    };
+    server.askSteps.push(...range(1_000).map(() => step));
+    const client = open();
+    client.subscribe(topic, START);
+    equal((await client.troubles.first()).code, 'unreachable');
+  },
+
   async 'a slow application loses nothing, and keeps its socket'({ server, openAlone }) {
     server.emit(topic, ...range(400).map(() => `"${'x'.repeat(100_000)}"`));
     const seen = openAlone().subscribe(topic, { ...START, stall_ms: 6_000, omit_json: true });

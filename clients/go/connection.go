@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +28,7 @@ type connection struct {
 	// Only its own goroutine uses these.
 	failures, timeouts, refusals int
 	explained                    map[string]bool // The addresses reported in this outage.
+	hasBroken                    bool            // The last socket did. Compression may be why, so the next is plain.
 
 	mu      sync.Mutex // Also guards the streams and the session.
 	streams map[string]*stream
@@ -124,7 +126,9 @@ func (c *connection) serve(ctx context.Context, url string) error {
 		return failure
 	}
 	target := fmt.Sprintf("ws%s/v1/ws?heartbeat=%d&movable=1", strings.TrimPrefix(url, "http"), heartbeatSeconds)
-	socket, response, err := c.shared.dialer.DialContext(ctx, target, nil)
+	dialer := c.shared.dialer
+	dialer.EnableCompression = !c.hasBroken
+	socket, response, err := dialer.DialContext(ctx, target, nil)
 	if errors.Is(err, websocket.ErrBadHandshake) {
 		return fmt.Errorf("a WebSocket was refused with %s", response.Status)
 	} else if err != nil {
@@ -138,6 +142,7 @@ func (c *connection) serve(ctx context.Context, url string) error {
 		c.refusals = 0
 	}
 	isStable := time.Since(openedAt) >= stableAfter
+	c.hasBroken = isBreak(err, isStable)
 	if isStable {
 		c.failures = 0
 		clear(c.explained)
@@ -153,6 +158,19 @@ func (c *connection) serve(ctx context.Context, url string) error {
 		return refusal
 	}
 	return err
+}
+
+// isBreak says whether a socket ended in a protocol error, or soon and with no reason from a replica.
+func isBreak(err error, wasStable bool) bool {
+	switch {
+	case errors.Is(err, errSilent), websocket.IsCloseError(err, websocket.CloseMessageTooBig,
+		websocket.CloseServiceRestart, websocket.CloseTryAgainLater, closeUnauthorized):
+		return false
+	case errors.As(err, new(net.Error)),
+		websocket.IsUnexpectedCloseError(err, websocket.CloseProtocolError, websocket.CloseInvalidFramePayloadData):
+		return !wasStable
+	}
+	return true
 }
 
 func tokenRefusal(err error, wasSent bool) error {

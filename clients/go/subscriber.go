@@ -42,11 +42,10 @@ func newSubscriber(config Config, directory directory, tokens *tokens) *subscrib
 		statuses:  newStatuses(config.OnStatus),
 		seals:     map[string]string{},
 		dialer: websocket.Dialer{
-			Proxy:             http.ProxyFromEnvironment,
-			TLSClientConfig:   config.TLS,
-			HandshakeTimeout:  10 * time.Second,
-			ReadBufferSize:    64 << 10,
-			EnableCompression: true,
+			Proxy:            http.ProxyFromEnvironment,
+			TLSClientConfig:  config.TLS,
+			HandshakeTimeout: 10 * time.Second,
+			ReadBufferSize:   64 << 10,
 		},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())

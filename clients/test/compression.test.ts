@@ -3,7 +3,8 @@
 import { deepEqual, equal, ok } from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { createHash, randomBytes, X509Certificate } from 'node:crypto';
-import { readFileSync, writeFileSync } from 'node:fs';
+import { closeSync, openSync, readFileSync, writeFileSync } from 'node:fs';
+import { readFile } from 'node:fs/promises';
 import { request } from 'node:https';
 import { join } from 'node:path';
 import { type TestContext, test } from 'node:test';
@@ -11,6 +12,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { Lantern, Publisher } from 'lantern-client';
 import WebSocket from 'ws';
 import { bundle } from '../typescript/bundle.ts';
+import { range } from '../typescript/test/fakes.ts';
 import { Cluster, until } from './cluster.ts';
 import { startLink } from './link.ts';
 import { Machines } from './machines.ts';
@@ -160,4 +162,33 @@ test("a busy widget of 19 kB costs under 3 kB a second, and the manual's program
   const printing = runExample(cluster, 'guides/live-widgets.md', 'deltas.mjs', token);
   await until('the program ends', () => Promise.race([printing, change().then(() => sleep(100))]));
   ok(sent.includes((await printing).split('\n')[0] as string));
+});
+
+test("a large event does not wait for Node's thread pool", async (t) => {
+  const machines = await Machines.create(t, ID);
+  await machines.start(ID, { env: { LANTERN_FORM: '1' } });
+  const [addresses, topic, json] = [[machines.client(ID)], 'lisbon/board', new Queues().next()];
+  await new Publisher({ addresses }).publishJson(topic, json);
+
+  // Opening a pipe holds a thread until the pipe has a writer.
+  const pipes = range(Number(process.env.UV_THREADPOOL_SIZE ?? 4)).map((n) =>
+    join(machines.folder, `pipe-${n}`),
+  );
+  execFileSync('mkfifo', pipes);
+  const held = pipes.map((pipe) => readFile(pipe));
+  const lantern = new Lantern({ addresses, WebSocket, onError() {} });
+  const seen: string[] = [];
+  lantern.subscribe(topic, {
+    cursor: '0',
+    onEvent: (event) => seen.push(event.json),
+    onReset() {},
+  });
+  try {
+    await until('the event comes', () => seen.length > 0);
+  } finally {
+    lantern.close();
+    for (const pipe of pipes) closeSync(openSync(pipe, 'w'));
+    await Promise.all(held);
+  }
+  deepEqual(seen, [json]);
 });

@@ -4,6 +4,7 @@ import { readFileSync } from 'node:fs';
 import { createInterface } from 'node:readline';
 import { Lantern, LanternError, type LanternEvent, Publisher } from 'lantern-client';
 import NodeSocket from 'ws';
+import { hideNode } from '../../typescript/test/fakes.ts';
 
 /** With the argument `streams`, every socket is refused, as by a proxy. */
 class WebSocket extends NodeSocket {
@@ -11,6 +12,8 @@ class WebSocket extends NodeSocket {
     super(process.argv.includes('streams') ? url.replace('/v1/ws', '/blocked') : url);
   }
 }
+
+if (process.argv.includes('page')) hideNode();
 
 const clients = new Map<number, { lantern: Lantern; publisher: Publisher }>();
 const closable = new Map<number, { close(): void }>();

@@ -5,6 +5,7 @@ import json
 import os
 import pickle
 import time
+import tracemalloc
 from contextlib import asynccontextmanager, suppress
 
 import jwt
@@ -26,8 +27,8 @@ SECRET = "s" * 32
 
 
 @asynccontextmanager
-async def replica(**options):
-    """Serves `a/N` with N events of 1 kB, and refuses every token. Gives a client and a log."""
+async def replica(event_bytes=1000, **options):
+    """Serves `a/N` with N events, and refuses every token. Gives a client and a log."""
     requests = asyncio.Queue()
 
     async def answer(socket, request):
@@ -42,7 +43,7 @@ async def replica(**options):
             place = {"topic": topic, "epoch": "e", "seq": start, "head": head}
             await socket.send(json.dumps({"type": "subscribed", **place}))
             for seq in range(start + 1, head + 1):
-                event = {"type": "event", "topic": topic, "seq": seq, "data": "x" * 1000}
+                event = {"type": "event", "topic": topic, "seq": seq, "data": "x" * event_bytes}
                 await socket.send(json.dumps(event))
 
     async def handle(socket):
@@ -175,3 +176,17 @@ def test_a_private_key_signs():
     pem = key.private_bytes(*form, serialization.NoEncryption())
     token = make_token(pem, sub="u42", algorithm="ES256")
     assert jwt.decode(token, key.public_key(), ["ES256"])["sub"] == "u42"
+
+
+@in_loop
+async def test_a_backlog_that_deflates_well_is_inflated_only_as_it_is_taken():
+    async with replica(event_bytes=250_000) as (lantern, _):
+        tracemalloc.start()
+        try:
+            async for event in lantern.subscribe("a/200", cursor="0"):
+                if event.seq == 200:
+                    break
+            _, most_bytes = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert most_bytes < 8_000_000

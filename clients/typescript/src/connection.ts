@@ -6,8 +6,10 @@ import { LanternError } from './error.ts';
 import { type Frame, parseFrame, type Request } from './frames.ts';
 import { Lease } from './lease.ts';
 import {
+  CLOSE_BAD_DATA,
   CLOSE_BUSY,
   CLOSE_FOR_GOOD,
+  CLOSE_PROTOCOL_ERROR,
   CLOSE_RESTARTING,
   CLOSE_TOO_LARGE,
   CLOSE_UNAUTHORIZED,
@@ -15,7 +17,7 @@ import {
   type Socket,
   type SocketClass,
 } from './socket.ts';
-import { baseOf, Fallback } from './streams/fallback.ts';
+import { baseOf, Fallback, REPLICAS_CODES } from './streams/fallback.ts';
 import { StreamSocket } from './streams/stream-socket.ts';
 import { type Token, Tokens } from './tokens.ts';
 import { HIDDEN_HEARTBEAT_S, VISIBLE_HEARTBEAT_S, Watchdog } from './watchdog.ts';
@@ -49,6 +51,11 @@ interface Listener {
 }
 
 const NO_ANSWER = 'no answer';
+const BREAKS_BEFORE_REPORT = 3;
+const KEEPS_CLOSING = 'sockets open and then close; does a proxy cut or change their frames?';
+/** Node's sockets inflate on its thread pool, where events would wait for the application's work. */
+const isNode = () =>
+  Boolean((globalThis as { process?: { versions?: { node?: string } } }).process?.versions?.node);
 const TOKEN_TOO_LARGE =
   'the token is over 32 KiB; grant patterns, such as "lisbon/acme/*", not lists';
 
@@ -95,6 +102,8 @@ export class Connection {
   #greetedAt = now();
   #connectedAtMs = 0;
   #failures = 0;
+  /** Sockets in a row that opened and then broke. Compression may be why, so the next is plain. */
+  #breaks = 0;
 
   constructor(options: ConnectionOptions, listener: Listener) {
     this.#addresses = Addresses.of(options.addresses, 'ws', '/v1/ws');
@@ -110,6 +119,7 @@ export class Connection {
         this.#token === undefined
           ? { type: 'heartbeat', seconds: this.#heartbeatS }
           : { type: 'auth', token: this.#token },
+      isBreaking: () => this.#state !== 'closed' && this.#breaks > 0 && !this.#isStable,
       changed: () => this.#networkChanged(),
     });
     const { signal } = this.#page;
@@ -139,6 +149,11 @@ export class Connection {
     return this.#isOpen;
   }
 
+  /** A full replica accepts a socket only to close it, so connecting alone is not a success. */
+  get #isStable(): boolean {
+    return this.#state === 'connected' && steadyMs() - this.#connectedAtMs >= STABLE_MS;
+  }
+
   /** Does nothing while no socket is open: each new one is told everything afresh. */
   send(request: Request): void {
     if (this.#isOpen) this.#socket?.send(JSON.stringify(request));
@@ -147,9 +162,9 @@ export class Connection {
   /** Gives up on this replica, and tries another after a random wait. */
   drop(error?: LanternError): void {
     if (this.#state === 'closed') return;
-    // A full replica accepts a socket only to close it, so connecting alone is not a success.
-    if (this.#state === 'connected' && steadyMs() - this.#connectedAtMs >= STABLE_MS) {
+    if (this.#isStable) {
       this.#failures = 0;
+      if (!(this.#socket instanceof StreamSocket)) this.#breaks = 0;
       this.#explained.clear();
       this.#addresses.scatter();
     } else this.#addresses.failed(this.#addresses.current);
@@ -206,7 +221,8 @@ export class Connection {
       const token = await this.#tokens.newest();
       if (this.#state === 'closed' || this.#isCached || this.#socket) return;
       this.#heartbeatS = this.#wantedHeartbeatS();
-      const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1`;
+      const plain = isNode() || this.#breaks > 0 ? '&compress=0' : '';
+      const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1${plain}`;
       this.#attach(this.#fallback.isBlocked ? this.#streams(token) : new this.#Socket(url), token);
     } catch (error) {
       if (error instanceof LanternError) this.drop(error);
@@ -241,7 +257,8 @@ export class Connection {
       if (socket === this.#socket) this.#receive(String(data));
     });
     socket.addEventListener('error', (event) => {
-      if (socket === this.#socket) this.#failed((event as { message?: string }).message);
+      // That is all that a browser says of a frame that it cannot read.
+      if (socket === this.#socket) this.#broke((event as { message?: string }).message);
     });
     socket.addEventListener('close', ({ code, reason }) => {
       if (socket !== this.#socket) return;
@@ -253,8 +270,22 @@ export class Connection {
         this.#failed(reason, async () => 'the replica is full or not ready');
       } else if (code === CLOSE_RESTARTING && this.#state !== 'connected') {
         this.#failed(reason, async () => 'the replica is stopping or restarting');
-      } else this.#failed(reason);
+      } else if (code === CLOSE_PROTOCOL_ERROR || code === CLOSE_BAD_DATA) this.#broke(reason);
+      else if (this.#isStable || REPLICAS_CODES.includes(code)) this.#failed(reason);
+      else this.#broke(reason);
     });
+  }
+
+  /** It has ended in a protocol error, or soon and with no reason from a replica. */
+  #broke(detail?: string): void {
+    if (!this.#isOpen || this.#socket instanceof StreamSocket) {
+      this.#failed(detail);
+      return;
+    }
+    const breaks = this.#isStable ? 1 : this.#breaks + 1;
+    this.#failed(detail, breaks >= BREAKS_BEFORE_REPORT ? async () => KEEPS_CLOSING : undefined);
+    this.#breaks = breaks;
+    void this.#fallback.broke(breaks);
   }
 
   /** One failure is routine. From the second in a row, each address's is explained once. */
@@ -282,7 +313,9 @@ export class Connection {
   #receive(text: string): void {
     const frame = parseFrame(text);
     if (!frame) {
-      this.drop(new LanternError('protocol', 'the replica sent a frame that is not a JSON object'));
+      this.#broke();
+      const message = 'the replica sent a frame that is not a JSON object';
+      this.#listener.error(new LanternError('protocol', message));
       return;
     }
     if (!this.#isHeard && !this.#fallback.isBlocked) this.#fallback.stop();

@@ -15,6 +15,8 @@ export interface Socket {
 
 /** The replica then knows that the client will not return, and takes it off rosters at once. */
 export const CLOSE_FOR_GOOD = 1000;
+export const CLOSE_PROTOCOL_ERROR = 1002;
+export const CLOSE_BAD_DATA = 1007;
 export const CLOSE_TOO_LARGE = 1009;
 export const CLOSE_RESTARTING = 1012;
 export const CLOSE_BUSY = 1013;

@@ -11,8 +11,8 @@ test('takes the addresses in turn, with random waits that grow to 10 s', async (
   deepEqual(
     new Set(sockets.map(({ url }) => url)),
     new Set([
-      'ws://a/v1/ws?heartbeat=2&clock=1&movable=1',
-      'wss://b/lantern/v1/ws?heartbeat=2&clock=1&movable=1',
+      'ws://a/v1/ws?heartbeat=2&clock=1&movable=1&compress=0',
+      'wss://b/lantern/v1/ws?heartbeat=2&clock=1&movable=1&compress=0',
     ]),
   );
   const waits = sockets.slice(1).map((socket, i) => {

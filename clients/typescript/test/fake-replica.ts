@@ -9,8 +9,8 @@ const TICK_MS = 50;
 const CONNECT_MS = 300;
 const BYTES_PER_MS = 16;
 
-/** What the network does with a new WebSocket. A `mute` one opens, and carries no frame. */
-export type SocketFate = 'passed' | 'refused' | 'ignored' | 'mute';
+/** What the network does with a new WebSocket. A `mute` one opens, and carries no frame. A `breaking` one fails at its first event. */
+export type SocketFate = 'passed' | 'refused' | 'ignored' | 'mute' | 'breaking';
 
 interface Topic {
   head: number;
@@ -100,13 +100,15 @@ class FakeReplica {
   }
 
   dialled(socket: FakeSocket): void {
-    const session = new Session((frame) => socket.say(frame));
     const fate = this.health === 'ready' ? this.sockets : 'refused';
+    const session = new Session((frame) =>
+      fate === 'breaking' && frame.type === 'event' ? socket.fail() : socket.say(frame),
+    );
     socket.close = () => session.close();
     socket.send = (text) => this.#take(session, JSON.parse(text));
     setTimeout(
       () => {
-        if (fate === 'passed') this.#sessions.push(session);
+        if (fate === 'passed' || fate === 'breaking') this.#sessions.push(session);
         if (fate === 'refused') socket.fail();
         else if (fate !== 'ignored') socket.accept();
       },

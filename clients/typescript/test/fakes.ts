@@ -198,3 +198,8 @@ export function fakePage(t: TestContext) {
   });
   return page;
 }
+
+/** The client then takes this process for a browser, and accepts compression. */
+export function hideNode(): void {
+  Object.defineProperty(process.versions, 'node', { value: '' });
+}

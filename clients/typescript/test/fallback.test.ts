@@ -16,6 +16,25 @@ for (const sockets of ['ignored', 'mute'] as const) {
   });
 }
 
+test('events arrive though every WebSocket breaks on one, and the page is told', async (t) => {
+  const errors: string[] = [];
+  const { lantern, replica, handlers, seen, runUntil } = served(t, 'breaking', {
+    onError: ({ message }) => errors.push(message),
+  });
+  lantern.subscribe(TOPIC, { ...handlers, cursor: 'e-0' });
+  while (seen.length < 3) {
+    replica.publish(TOPIC);
+    await runUntil('it arrives', () => seen.length === replica.topic(TOPIC).head, 15_000);
+  }
+  deepEqual(seen, [1, 2, 3]);
+  match(errors.join('\n'), /sockets open and then close/);
+
+  replica.sockets = 'passed';
+  const onRoster = t.mock.fn();
+  lantern.join(TOPIC, { onRoster });
+  await runUntil('it is back on a socket', () => onRoster.mock.callCount(), 50_000);
+});
+
 /** A page that has asked to join a room, at the end of an outage of four minutes. */
 async function afterOutage(t: TestContext, health: 'down' | 'unready') {
   const errors: string[] = [];

@@ -5,6 +5,7 @@ from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import ConnectionClosed
 
 from ._addresses import Addresses, redial_wait
+from ._deflate import Offer
 from ._errors import LanternError
 from ._session import HEARTBEAT_S, Session, Shared
 from ._stream import Stream
@@ -14,6 +15,8 @@ _STABLE_S = 10
 _MOST_PATIENCE = 16
 _CLOSE_TOO_LARGE = 1009
 _CLOSE_UNAUTHORIZED = 4401
+_REPLICAS_CODES = (_CLOSE_TOO_LARGE, 1012, 1013, _CLOSE_UNAUTHORIZED)
+_PROTOCOL_CODES = (1002, 1007)
 _NO_TOKEN = "no token was sent"
 """Such a reason is no verdict on the token, which a stalled socket has yet to deliver."""
 _TOKEN_TOO_LARGE = "the token is over 32 KiB; grant patterns, such as 'lisbon/acme/*', not lists"
@@ -29,6 +32,8 @@ class Connection:
         self._shared = shared
         self._session: Session | None = None
         self._failures = self._timeouts = self._refusals = 0
+        self._has_broken = False
+        """The last socket did. Compression may be why, so the next is plain."""
         self._explained: set[str] = set()
         """The addresses whose failure the application has been told of, in this outage."""
         self.task = asyncio.create_task(self._run())
@@ -77,10 +82,16 @@ class Connection:
         seals = self._shared.seals.setdefault(self.urls, {})
         session = self._session = Session(socket, self.streams, self._shared, seals, token)
         opened_at = monotonic()
+        self._has_broken = True  # Only a close can say otherwise.
         try:
             # A slow link looks like a dead replica, so repeated timeouts double the time allowed.
             await session.run(patience=min(_MOST_PATIENCE, 2 ** max(0, self._timeouts - 1)))
         except ConnectionClosed as closed:
+            may_have_broken = monotonic() - opened_at < _STABLE_S and not session.timed_out
+            code = next((frame.code for frame in (closed.rcvd, closed.sent) if frame), None)
+            self._has_broken = code in _PROTOCOL_CODES or (
+                may_have_broken and code not in _REPLICAS_CODES
+            )
             if not closed.rcvd or closed.rcvd.code not in (_CLOSE_UNAUTHORIZED, _CLOSE_TOO_LARGE):
                 raise
             if token and closed.rcvd.reason.startswith(_NO_TOKEN):
@@ -105,5 +116,7 @@ class Connection:
         return await connect(
             f"ws{url.removeprefix('http')}/v1/ws?heartbeat={HEARTBEAT_S}&movable=1",
             ssl=(self._shared.ssl_context or True) if url.startswith("https") else None,
+            compression=None,
+            extensions=None if self._has_broken else [Offer()],
             ping_interval=None,  # A pong waits behind events, so a slow reader would seem dead.
         )

@@ -13,6 +13,7 @@ from websockets.asyncio.client import ClientConnection
 from websockets.exceptions import ConnectionClosed
 
 from ._addresses import backoff, home_of
+from ._deflate import text_of
 from ._errors import LanternError, refusal_of
 from ._frames import Frame, read_frame
 from ._stream import Stream
@@ -84,10 +85,10 @@ class Session:
         self._shared.statuses[self] = self._homes
         try:
             while True:
-                text = await self._socket.recv(decode=True)
+                message = await self._socket.recv()
                 self._silence = 0
                 try:
-                    served = self._receive(read_frame(text))
+                    served = self._receive(read_frame(text_of(message)))
                 except (ValueError, LookupError, TypeError, RecursionError) as error:
                     raise LanternError("protocol", f"a frame is malformed: {error!r}") from error
                 if served and not served.has_room.is_set():

@@ -13,6 +13,8 @@ import {
 const FAILURES_BEFORE_CHECK = 3;
 /** A third timeout would take another 20 s. */
 const TIMEOUTS_BEFORE_CHECK = 2;
+/** The first may have been compressed, and then three plain ones have broken too. */
+const BREAKS_BEFORE_STREAMS = 4;
 const CHECK_EVERY_MS = 30_000;
 const CHECK_IN_OUTAGE_MS = 7_000;
 const CHECK_TIMEOUT_MS = 10_000;
@@ -20,14 +22,16 @@ const READY_TIMEOUT_MS = 3_000;
 /** After an outage, Firefox holds each new socket back for up to a minute. */
 const HELD_MS = 70_000;
 const PERHAPS_HELD_MS = 3_000;
-const REPLICAS_CODES = [CLOSE_BUSY, CLOSE_RESTARTING, CLOSE_TOO_LARGE, CLOSE_UNAUTHORIZED];
+export const REPLICAS_CODES = [CLOSE_BUSY, CLOSE_RESTARTING, CLOSE_TOO_LARGE, CLOSE_UNAUTHORIZED];
 
-type Verdict = 'passed' | 'perhaps_held' | 'blocked';
+type Verdict = 'passed' | 'perhaps_held' | 'breaking' | 'blocked';
 
 interface Owner {
   url(): string;
   /** A request that a replica answers on a new socket. */
   greeting(): Request;
+  /** The client is open, and no socket has lasted since the last one broke. */
+  isBreaking(): boolean;
   /** `isBlocked` has changed. */
   changed(): void;
 }
@@ -38,7 +42,8 @@ export const baseOf = (socketUrl: string) => socketUrl.replace(/^ws/, 'http').re
 /**
  * Decides whether WebSockets are blocked. They are if a ready replica answers over HTTP, and a socket
  * to the same address then brings no answer. An outage fails both, and so moves nobody to event
- * streams. While they are blocked it checks again and again, so that a wrong verdict does not last.
+ * streams. Sockets that open and keep breaking are left too. While it uses streams it checks again and
+ * again, so that a wrong verdict does not last.
  */
 export class Fallback {
   #verdict: Verdict = 'passed';
@@ -74,6 +79,15 @@ export class Fallback {
   unanswered(timedOut: boolean): void {
     const enough = timedOut ? TIMEOUTS_BEFORE_CHECK : FAILURES_BEFORE_CHECK;
     if (++this.#failures >= enough && this.#timer === undefined) this.#checkAfter(0);
+  }
+
+  /** So many sockets in a row have opened and then broken. A probe would pass, so none is sent. */
+  async broke(breaks: number): Promise<void> {
+    if (breaks < BREAKS_BEFORE_STREAMS || !(await servesStreams(this.#owner.url()))) return;
+    if (this.isBlocked || !this.#owner.isBreaking()) return;
+    this.stop();
+    this.#checkAfter(CHECK_EVERY_MS * (0.5 + Math.random()));
+    this.#decide('breaking');
   }
 
   /** A WebSocket has brought a frame, or the client has closed. */
