@@ -55,7 +55,7 @@ final class Batches implements AutoCloseable {
   /** Batches hold only digests. */
   void learn(Topic topic) {
     topics.put(TopicDigest.of(topic), topic);
-    byOwnerRecord.put(TopicDigest.of(topic.ownerRecord()), topic);
+    if (!topic.isPart()) byOwnerRecord.put(TopicDigest.of(topic.ownerRecord()), topic);
   }
 
   /** Whether it is new. */

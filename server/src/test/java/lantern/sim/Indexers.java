@@ -7,8 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import lantern.base.admission.Draft;
+import lantern.base.admission.FeedSwitch;
 import lantern.base.admission.Outcome;
+import lantern.base.admission.PublishService;
 import lantern.base.topic.Feed;
 
 /** Those who turn a world's feeds on and off, and read them. */
@@ -47,8 +48,16 @@ public final class Indexers {
   public static void turn(Feed feed, boolean isOn, Host via, Consumer<List<Outcome>> answer) {
     var process = via.running();
     if (process == null || !process.hasFeeds()) return;
-    var drafts = feed.parts().stream().map(part -> Draft.switching(part, isOn)).toList();
-    via.world.author.publish(via, drafts, answer);
+    new FeedSwitch(feed, isOn).start(door(via), process.nowNanos(), answer);
+  }
+
+  /** No judge follows the tickets' own topic. */
+  public static PublishService door(Host via) {
+    return (drafts, _, answer) -> {
+      if (drafts.getFirst().topic().isPart()) via.world.author.publish(via, drafts, answer);
+      else if (via.running() != null && via.running().keeps(drafts.getFirst().topic().home()))
+        via.world.author.publish(via, List.of(), drafts, answer);
+    };
   }
 
   /** Repeats the switch from time to time, as it must if its home may lose its history. */

@@ -57,9 +57,9 @@ public record Draft(
     return question(topic, new byte[] {'0'});
   }
 
-  /** Turns a part of a {@link lantern.base.topic.Feed} on or off. A part takes no other draft. */
-  public static Draft switching(Topic part, boolean isOn) {
-    return new Draft(part, new byte[] {(byte) (isOn ? '1' : '0')}, null, OptionalLong.empty());
+  /** One part's share of a {@link FeedSwitch}. A part takes no other draft. */
+  public static Draft switching(Topic part, boolean isOn, long ticket) {
+    return new Draft(part, new byte[] {(byte) (isOn ? '1' : '0')}, null, OptionalLong.of(ticket));
   }
 
   /** For a {@link #switching switch}. */

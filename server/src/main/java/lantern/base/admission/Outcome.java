@@ -44,7 +44,7 @@ public sealed interface Outcome {
     /** It, or another draft of its topic, is a reset that would skip numbers without the grant. */
     MAY_NOT_SKIP,
 
-    /** From a replica of 0.7.0 that has yet to learn the feature level, as on an empty folder. */
+    /** It needs a feature level that the leader, or a replica of 0.7.0, does not know of yet. */
     NOT_UPGRADED,
     TOO_MANY_KEPT_VALUES
   }

@@ -63,7 +63,10 @@ public final class Topic {
     this.isPart = false;
   }
 
-  /** Stands in tables for this topic's owner. It is in the same lane, and no name leads to it. */
+  /**
+   * Stands in tables for this topic's owner, or for the last call that switched this part. It is in
+   * the same lane, and no name leads to it.
+   */
   public Topic ownerRecord() {
     return new Topic(this);
   }

@@ -51,6 +51,9 @@ final class Labeller {
   private final Map<String, @Nullable Part[]> byPrefix = new LinkedHashMap<>();
   private final @Nullable Part[] marks = new Part[Feed.PARTS];
 
+  /** The highest that each part has seen, where this batch raises it. */
+  private final Map<Topic, Long> tickets = new LinkedHashMap<>();
+
   Labeller(LaneIndex index) {
     this.index = index;
   }
@@ -59,18 +62,26 @@ final class Labeller {
   Outcome answer(Draft draft, Epoch epoch, Rations topics) {
     Part part;
     Part mark;
+    long lastTicket;
+    var record = draft.topic().ownerRecord();
     try {
+      lastTicket = tickets.get(record) instanceof Long known ? known : index.lastSeq(record);
       mark = markFor(draft.topic());
       part = partOf(Feed.ofPart(draft.topic()).prefix(), Feed.partNumberOf(draft.topic()));
     } catch (UncheckedIOException unreadable) {
       return Outcome.Refused.OVERLOADED;
     }
     boolean changes = draft.turnsOn() != Feed.isOnAt(part.head);
+    // A port of 0.8.0 takes no ticket.
+    long ticket = draft.seq().orElse(lastTicket);
+    if (changes && ticket < lastTicket) return new Outcome.Owned(lastTicket);
     if (changes && draft.turnsOn() && !part.mayBeTurnedOn()) return new Outcome.WrongSeq(part.head);
-    if (changes && part.head == 0) {
+    if (part.head == 0 && (changes || lastTicket == 0)) {
       if (!topics.admits(part.topic)) return Outcome.Refused.TOO_MANY_TOPICS;
-      topics.charge(part.topic, 1);
+      topics.charge(part.topic, 1 + Ownership.HEADS);
     }
+    // A call that changes nothing must still outrank an earlier one that is on its way.
+    if (ticket > lastTicket) tickets.put(record, ticket);
     if (changes) part.flip();
     if (changes && mark.head == 0) mark.flip();
     return new Outcome.Stored(new Cursor(epoch, part.head), !changes);
@@ -104,7 +115,7 @@ final class Labeller {
     return event.in(places);
   }
 
-  /** The resets that switch parts. */
+  /** The resets that switch parts, and those that record their tickets. */
   List<Numbered> switches() {
     var resets = new ArrayList<Numbered>(0);
     for (var parts : byPrefix.values()) {
@@ -113,6 +124,8 @@ final class Labeller {
           resets.add(new Numbered(part.topic, part.head, null, new byte[0]));
       }
     }
+    tickets.forEach(
+        (record, ticket) -> resets.add(new Numbered(record, ticket, null, new byte[0])));
     return resets;
   }
 

@@ -30,7 +30,7 @@ class FeedLevelTest {
 
       port.parts.undatedTokens().learn(UndatedTokens.Rule.REFUSED);
       turnOn(port).expect(200, "'cursor'");
-      assertEquals(8, drafts.get());
+      assertEquals(9, drafts.get(), "a ticket, and eight parts");
     }
   }
 

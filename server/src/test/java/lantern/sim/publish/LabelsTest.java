@@ -103,7 +103,9 @@ class LabelsTest {
     for (boolean isOn : new boolean[] {false, true}) {
       var drafts =
           List.of(
-              world.author.draft(BOARD), Draft.switching(part, isOn), world.author.draft(BOARD));
+              world.author.draft(BOARD),
+              Draft.switching(part, isOn, isOn ? 3 : 2),
+              world.author.draft(BOARD));
       world.publish(replica, drafts).forEach(it -> assertInstanceOf(Outcome.Stored.class, it));
     }
 
@@ -114,7 +116,7 @@ class LabelsTest {
   void aFeedCanBeTurnedOn128Times() {
     var part = PROJECT.part(0);
     var switches =
-        IntStream.range(0, 257).mapToObj(i -> Draft.switching(part, i % 2 == 0)).toList();
+        IntStream.range(0, 257).mapToObj(i -> Draft.switching(part, i % 2 == 0, i + 1)).toList();
 
     var outcomes = world.publish(replica, switches);
 

@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.util.List;
+import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.FeatureLevel;
 import lantern.base.revoked.Revocation;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Writer;
 import lantern.sim.Gathering;
 import lantern.sim.Machine;
@@ -54,6 +56,18 @@ class RebuiltLevelTest {
     world.runFor(ofMinutes(2));
 
     assertEquals(0, holder.uses);
+  }
+
+  /** A gateway that has run all along still knows of level 4, and passes a switch on. */
+  @Test
+  void norASwitchOfAFeedWhichTheLastLevelCouldNotRead() {
+    world.machines.getLast().kill();
+    rebuild();
+    var part = new Feed("lisbon").part(0);
+
+    var outcomes = world.publish(home, List.of(Draft.switching(part, true, 1)));
+
+    assertEquals(List.of(Outcome.Refused.NOT_UPGRADED), outcomes);
   }
 
   private void rebuild() {

@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import lantern.base.access.Grant;
-import lantern.base.admission.Draft;
+import lantern.base.admission.FeedSwitch;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.port.protocol.FeedBody;
@@ -32,8 +33,8 @@ record FeedCall(FeedBody body, List<Topic> parts) {
   }
 
   void start(PublishService publisher, Consumer<HttpReply> caller) {
-    var drafts = parts.stream().map(part -> Draft.switching(part, body.isOn())).toList();
-    publisher.publish(drafts, System.nanoTime(), outcomes -> caller.accept(reply(outcomes)));
+    new FeedSwitch(Feed.ofPart(parts.getFirst()), body.isOn())
+        .start(publisher, System.nanoTime(), outcomes -> caller.accept(reply(outcomes)));
   }
 
   private HttpReply reply(List<Outcome> outcomes) {
@@ -51,7 +52,10 @@ record FeedCall(FeedBody body, List<Topic> parts) {
   private static HttpReply failure(JsonWriter json, Outcome outcome) {
     if (outcome instanceof Outcome.WrongSeq)
       return HttpReply.of(Refusal.badRequest("this feed has been turned on 128 times, its limit"));
-    String advice = "some of the feed's parts may not have been switched; repeat the request";
+    String advice =
+        outcome instanceof Outcome.Owned
+            ? "another call has asked for the opposite; repeat the request to overrule it"
+            : "some of the feed's parts may not have been switched; repeat the request";
     HttpReply.error(json, RevokeCall.codeOf(outcome), advice);
     return HttpReply.json(PublishReplies.FAILED_DEPENDENCY, json.close('}'));
   }
