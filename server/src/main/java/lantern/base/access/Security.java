@@ -29,6 +29,7 @@ public final class Security implements AutoCloseable {
   private static final Duration REFRESH_EVERY = Duration.ofSeconds(1);
 
   private final List<KeySource<?>> sources = new ArrayList<>();
+  private final List<KeySource<Verifiers>> tokenKeys = new ArrayList<>();
   private final Map<String, Supplier<Instant>> expiries = new TreeMap<>();
   private final Access access;
   private final Clock clock;
@@ -113,6 +114,16 @@ public final class Security implements AutoCloseable {
         .map(CLIENTS_REFUSE::concat);
   }
 
+  /** The {@link Fingerprints} of all that may sign tokens or peers' certificates, in order. */
+  public List<String> trustedKeys() {
+    var authorities =
+        peerKeys.stream()
+            .flatMap(keys -> keys.get().authorities().stream())
+            .map(it -> Fingerprints.of("authority", it.getPublicKey().getEncoded()));
+    var signers = tokenKeys.stream().flatMap(keys -> keys.get().fingerprints().stream());
+    return Stream.concat(signers, authorities).distinct().sorted().toList();
+  }
+
   public boolean hasRsaKeyForClients() {
     return clientKeys.filter(it -> it.get().own().getPublicKey() instanceof RSAKey).isPresent();
   }
@@ -140,13 +151,15 @@ public final class Security implements AutoCloseable {
   }
 
   private KeySource<Verifiers> tokenKeys(TokenKeys keys, Clock clock) {
-    return follow(
+    KeySource<Verifiers> source =
         switch (keys) {
           case TokenKeys.HmacSecret secret -> new KeyFiles<>(secret::files, Verifiers::ofSecrets);
           case TokenKeys.PublicKeys(var file) ->
               new KeyFiles<>(List.of(file), read -> Verifiers.ofPublicKeys(read.getFirst()));
           case TokenKeys.Jwks(var url) -> new KeyServer(url, clock);
-        });
+        };
+    tokenKeys.add(source);
+    return follow(source);
   }
 
   private KeySource<TlsContexts.ForClients> followClientTls(Identity identity) {

@@ -44,36 +44,45 @@ final class Verifiers {
 
   private final List<Key> keys;
 
-  private Verifiers(List<Key> keys) {
+  /** Empty for a key set, which each process fetches in its own time. */
+  private final List<String> fingerprints;
+
+  private Verifiers(List<Key> keys, List<String> fingerprints) {
     this.keys = keys;
+    this.fingerprints = fingerprints;
   }
 
   static Verifiers none() {
-    return new Verifiers(List.of());
+    return new Verifiers(List.of(), List.of());
   }
 
   static Verifiers ofSecrets(List<KeyBytes> files) {
-    return new Verifiers(files.stream().map(Verifiers::secret).toList());
-  }
-
-  private static Key secret(KeyBytes file) {
-    try {
-      return new Key(null, JWSAlgorithm.HS256, new MACVerifier(file.secret()));
-    } catch (JOSEException e) {
-      throw file.mistake(String.valueOf(e.getMessage()));
+    var keys = new ArrayList<Key>();
+    var fingerprints = new ArrayList<String>();
+    for (KeyBytes file : files) {
+      try {
+        byte[] secret = file.secret();
+        keys.add(new Key(null, JWSAlgorithm.HS256, new MACVerifier(secret)));
+        fingerprints.add(Fingerprints.ofSecret(secret));
+      } catch (JOSEException e) {
+        throw file.mistake(String.valueOf(e.getMessage()));
+      }
     }
+    return new Verifiers(keys, fingerprints);
   }
 
   static Verifiers ofPublicKeys(KeyBytes file) {
     try {
       var keys = new ArrayList<Key>();
+      var fingerprints = new ArrayList<String>();
       for (PublicKey publicKey : file.publicKeys()) {
+        fingerprints.add(Fingerprints.of("public key", publicKey.getEncoded()));
         keys.add(
             key(null, publicKey)
                 .orElseThrow(
                     () -> file.mistake("a key must be P-256, or RSA of 2048 bits or more")));
       }
-      return new Verifiers(keys);
+      return new Verifiers(keys, fingerprints);
     } catch (JOSEException e) {
       throw file.mistake(String.valueOf(e.getMessage()));
     }
@@ -82,7 +91,8 @@ final class Verifiers {
   static Verifiers ofKeySet(String json) throws ParseException {
     var keys = JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(json), "keys");
     if (keys == null) throw new ParseException("the answer has no `keys`", 0);
-    return new Verifiers(keys.stream().flatMap(entry -> usable(entry).stream()).toList());
+    return new Verifiers(
+        keys.stream().flatMap(entry -> usable(entry).stream()).toList(), List.of());
   }
 
   /** RFC 7517, section 5: a key that is malformed, or of another kind or use, is passed over. */
@@ -98,6 +108,10 @@ final class Verifiers {
       // The parser meets some malformed fields with an unchecked exception.
       return Optional.empty();
     }
+  }
+
+  List<String> fingerprints() {
+    return fingerprints;
   }
 
   boolean isEmpty() {

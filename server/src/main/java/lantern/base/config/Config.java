@@ -3,7 +3,6 @@ package lantern.base.config;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -71,10 +70,17 @@ public record Config(
   /** What tokens are checked against. */
   public sealed interface TokenKeys {
     record HmacSecret(KeyFile file) implements TokenKeys {
-      /** The secret's file and, while the secret is being replaced, {@code FILE.next}. */
+      /**
+       * The secret's file and, while the secret is being replaced, {@code FILE.next}. An empty one
+       * counts as none, so that copying a folder can end a rotation.
+       */
       public List<KeyFile> files() {
-        Path next = file.path.resolveSibling(file.path.getFileName() + ".next");
-        return Files.exists(next) ? List.of(file, new KeyFile(next, file.setting)) : List.of(file);
+        var next = new KeyFile(nextOf(file.path), file.setting);
+        return next.path.toFile().length() > 0 ? List.of(file, next) : List.of(file);
+      }
+
+      public static Path nextOf(Path secret) {
+        return secret.resolveSibling(secret.getFileName() + ".next");
       }
     }
 

@@ -1,9 +1,12 @@
 package lantern.node.admin;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import lantern.base.access.Fingerprints;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,9 @@ public record ClusterView(
     List<Problem> problems,
     UpgradeView upgrade,
     List<OldMachineView> oldMachines) {
+  private static final String STRANGE_SECRET =
+      "accepts an HMAC secret that the files beside this config lack; if it is an old one, replace the machine's secret and empty its .next file";
+
   /**
    * @param wholeKeepers for each column; empty if the region has only one
    */
@@ -82,5 +88,26 @@ public record ClusterView(
         Diagnosis.of(regions, bottlenecks, at),
         UpgradeView.of(regions),
         OldMachineView.of(regions));
+  }
+
+  /**
+   * Also names the replicas that accept a secret which the operator's own files lack. All of them
+   * may, so comparing them with each other does not show it.
+   *
+   * @param own fingerprints, or none if the operator has no secret
+   */
+  public ClusterView comparedWithSecrets(List<String> own) {
+    if (own.isEmpty()) return this;
+    Predicate<String> isStrange = key -> Fingerprints.isOfSecret(key) && !own.contains(key);
+    var all = new ArrayList<>(problems);
+    for (var region : regions) {
+      var named =
+          region.states().stream()
+              .filter(it -> it.trustedKeys().stream().anyMatch(isStrange))
+              .map(ReplicaState::replica)
+              .toList();
+      if (!named.isEmpty()) all.add(new Problem(region.region(), named, STRANGE_SECRET));
+    }
+    return new ClusterView(atEpochMs, regions, bottlenecks, all, upgrade, oldMachines);
   }
 }

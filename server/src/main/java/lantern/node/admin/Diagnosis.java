@@ -69,6 +69,10 @@ final class Diagnosis {
     everyone.forEach(diagnosis::checkRollbackGuard);
     everyone.forEach(diagnosis::checkUdp);
     everyone.forEach(state -> diagnosis.checkKeys(state, now));
+    diagnosis.checkRollout(
+        everyone.stream().filter(it -> !it.trustedKeys().isEmpty()).toList(),
+        it -> it.trustedKeys().toString(),
+        "set of trusted keys than most; give every process the same key files");
     everyone.forEach(diagnosis::checkConfig);
     diagnosis.checkRollout(
         everyone, ReplicaState::configId, "config file than most; give every process the same");

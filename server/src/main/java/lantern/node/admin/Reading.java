@@ -48,6 +48,7 @@ record Reading(
     Meters.Snapshot meters,
     NetworkReport network,
     List<String> keyTroubles,
+    List<String> trustedKeys,
     Map<String, Instant> certificateExpiries,
     boolean rsaForClients) {
 
@@ -123,6 +124,7 @@ record Reading(
             disk.rollbackGuard().label(),
             replica.heldHomes().stream().map(Region::name).toList()),
         keyTroubles,
+        trustedKeys,
         inSeconds(certificateExpiries),
         replica.sickness() == Stall.NONE ? null : replica.sickness().advice(),
         meters.limits(),

@@ -95,6 +95,7 @@ public final class ReplicaProbe {
         parts.meters().snapshot(nowNanos),
         parts.network().get(),
         parts.security().troubles(),
+        parts.security().trustedKeys(),
         parts.security().certificateExpiries(),
         parts.security().hasRsaKeyForClients());
   }

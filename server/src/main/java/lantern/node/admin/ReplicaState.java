@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param notReady why it takes no clients; null when it is ready
  * @param detouredHomes those that it publishes to through a neighbour, for want of its own way
  * @param peers null from a release that is too old to say
+ * @param trustedKeys the fingerprints of its secrets, public keys and authorities
  * @param certificateExpiries in seconds since 1970, by setting
  * @param sick why it leaves its duties to its neighbours; null when it is well
  * @param refused the projects refused most in the last minute
@@ -51,6 +52,7 @@ public record ReplicaState(
     Clients clients,
     Disk disk,
     List<String> keyTroubles,
+    List<String> trustedKeys,
     Map<String, Long> certificateExpiries,
     @Nullable String sick,
     List<Usage> limits,
@@ -69,6 +71,7 @@ public record ReplicaState(
   /** Older releases report none of these lists. */
   public ReplicaState {
     machinesId = Objects.requireNonNullElse(machinesId, "");
+    trustedKeys = Objects.requireNonNullElse(trustedKeys, List.of());
     detouredHomes = Objects.requireNonNullElse(detouredHomes, List.of());
     limits = Objects.requireNonNullElse(limits, List.of());
     gateways = Objects.requireNonNullElse(gateways, List.of());

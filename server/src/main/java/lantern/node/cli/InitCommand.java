@@ -16,6 +16,7 @@ import lantern.base.access.PeerTls;
 import lantern.base.config.Config;
 import lantern.base.config.Config.KeyFile;
 import lantern.base.config.Config.TokenKeys;
+import lantern.base.config.Config.TokenKeys.HmacSecret;
 import lantern.base.config.ConfigException;
 import lantern.base.config.Notation;
 import picocli.CommandLine.Command;
@@ -219,10 +220,10 @@ final class InitCommand implements Callable<Void> {
   }
 
   private void copyTokenKeys(Config config, String folder) throws IOException {
-    copyWithItsNext(Path.of("jwt.key"), folder);
+    copySecret(dir.resolve("jwt.key"), folder);
     if (!(config.auth().orElse(null) instanceof Config.Auth auth)) return;
     switch (auth.keys()) {
-      case TokenKeys.HmacSecret secret -> copyIfOurs(secret.file(), folder);
+      case HmacSecret secret -> copySecret(secret.file().path(), folder);
       case TokenKeys.PublicKeys keys -> copyIfOurs(keys.file(), folder);
       case TokenKeys.Jwks _ -> {}
     }
@@ -234,7 +235,7 @@ final class InitCommand implements Callable<Void> {
    */
   private void copyIfOurs(KeyFile file, String folder) throws IOException {
     if (Files.exists(file.path()) && nameIn(file.path()).orElse(null) instanceof Path name)
-      copyWithItsNext(name, folder);
+      write(dir.resolve(folder).resolve(name), Files.readAllBytes(file.path()));
   }
 
   /** Empty for one outside {@link #dir}. */
@@ -243,13 +244,16 @@ final class InitCommand implements Callable<Void> {
     return name.startsWith("..") ? Optional.empty() : Optional.of(name);
   }
 
-  private void copyWithItsNext(Path name, String folder) throws IOException {
-    write(dir.resolve(folder).resolve(name), Files.readAllBytes(dir.resolve(name)));
-    // A copy that outlived its rotation would keep a secret valid after it had been replaced.
-    Path next = dir.resolve(name + ".next");
-    Path nextCopy = dir.resolve(folder).resolve(name + ".next");
-    if (Files.notExists(next)) Files.deleteIfExists(nextCopy);
-    else write(nextCopy, Files.readAllBytes(next));
+  /**
+   * Copying a folder to its machine deletes nothing there. So each folder always has the next
+   * secret's file, which is empty between rotations.
+   */
+  private void copySecret(Path secret, String folder) throws IOException {
+    if (Files.notExists(secret) || !(nameIn(secret).orElse(null) instanceof Path name)) return;
+    Path copy = dir.resolve(folder).resolve(name);
+    Path next = HmacSecret.nextOf(secret);
+    write(copy, Files.readAllBytes(secret));
+    write(HmacSecret.nextOf(copy), Files.exists(next) ? Files.readAllBytes(next) : new byte[0]);
   }
 
   private void fillFolder(String name, String peerName, Authority authority)

@@ -2,6 +2,7 @@ package lantern.node.cli;
 
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Callable;
+import lantern.base.access.Fingerprints;
 import lantern.base.config.Config;
 import lantern.node.admin.AdminClient;
 import lantern.node.admin.ClusterView;
@@ -27,7 +28,10 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     Config config = configOption.load();
     try (var client = new AdminClient(config, ManagementFactory.getRuntimeMXBean().getUptime())) {
-      ClusterView view = client.view(Credentials.forAdmin(config));
+      ClusterView view =
+          client
+              .view(Credentials.forAdmin(config))
+              .comparedWithSecrets(Fingerprints.ofSecrets(config));
       System.out.println(json ? Terminal.oneLine(Json.write(view)) : StatusScreen.of(view));
       return view.problems().isEmpty() ? 0 : 1;
     }

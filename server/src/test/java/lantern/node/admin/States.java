@@ -31,6 +31,7 @@ public final class States {
   public long uptimeMs = 60_000;
   public List<String> silentNeighbours = List.of();
   public String version = "1.0";
+  public List<String> trustedKeys = List.of();
   public String configId = "same";
   public String machinesId = "same";
   public List<Home> homes = List.of();
@@ -74,6 +75,7 @@ public final class States {
         new ReplicaState.Clients(10_000, 0, 0, 0, 0),
         disk,
         List.of(),
+        trustedKeys,
         certificateExpiries,
         number == 2 ? secondIsSick : null,
         limits,

@@ -124,7 +124,7 @@ class InitCommandTest {
 
     for (String folder : List.of("local-3/", "gateway/")) {
       assertEquals("n".repeat(43), read(folder + "jwt.key"));
-      assertFalse(Files.exists(dir.resolve(folder + "jwt.key.next")));
+      assertEquals("", read(folder + "jwt.key.next"));
     }
   }
 
