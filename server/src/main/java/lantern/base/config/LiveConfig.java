@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Residency;
 import lantern.base.config.ConfigRecord.Basis;
 import lantern.base.settings.HomeSettings;
 import lantern.base.settings.LoggedSettings;
@@ -202,7 +203,12 @@ public final class LiveConfig implements Supplier<Config> {
 
   /** Whether the last file taken bars that home here, ordered or not. Safe on any thread. */
   public boolean isBarredByFile(Region home) {
-    return !inForce.file.residency().allows(region, home);
+    return !listsInFile().allows(region, home);
+  }
+
+  /** Those of the last file taken, ordered or not. Safe on any thread. */
+  public Residency listsInFile() {
+    return inForce.file.residency();
   }
 
   /**

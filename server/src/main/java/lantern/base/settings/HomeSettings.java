@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lantern.base.cluster.Region;
@@ -52,6 +54,21 @@ public record HomeSettings(
         .filter(this::allows)
         .sorted(Comparator.comparing(Region::name))
         .toList();
+  }
+
+  public HomeSettings barring(Set<Region> barred) {
+    var all = new HashMap<>(regions);
+    barred.forEach(it -> all.put(it, false));
+    return new HomeSettings(
+        version,
+        lanes,
+        retention,
+        maxHold,
+        Map.copyOf(all),
+        hasList,
+        removals,
+        orderedOver,
+        orderedAt);
   }
 
   public HomeSettings numbered(long next) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import lantern.base.cluster.Residency;
 import lantern.base.log.Lane;
 import lantern.base.settings.HomeSettings;
 import lantern.base.settings.LoggedSettings;
@@ -24,6 +25,7 @@ public final class SettingsLog {
   private final GroupContext host;
   private final List<Lane> lanes;
   private final List<CommittedSettings> committed;
+  private Supplier<Residency> file = () -> Residency.ANYWHERE;
   private HomeSettings newest = HomeSettings.NONE;
   private HomeSettings proposal = HomeSettings.NONE;
   private long proposedUntilNanos = Long.MIN_VALUE;
@@ -39,6 +41,15 @@ public final class SettingsLog {
 
   public static Supplier<HomeSettings> committedIn(Lane copy) {
     return new CommittedSettings(copy);
+  }
+
+  /** Gives the lists in this replica's config file, which need not be in force. */
+  public void heed(Supplier<Residency> file) {
+    this.file = file;
+  }
+
+  Supplier<HomeSettings> forSending(Lane copy) {
+    return new SendersSettings(copy, host.topology::regions, () -> file.get());
   }
 
   public void propose(HomeSettings next, long nowNanos) {

@@ -81,7 +81,7 @@ final class LaneRelay implements Children.Host {
   /** Other regions' links that have asked for a snapshot or a repair. */
   private final Set<Link> farLinks = new LinkedHashSet<>();
 
-  private long upheldVersion;
+  private HomeSettings upheld = HomeSettings.NONE;
   private Peers peers;
   private @Nullable Region parentRegion;
   private long pulledThrough;
@@ -182,9 +182,9 @@ final class LaneRelay implements Children.Host {
 
   /** Ends what is under way to a region that has just been barred. Call it before any sending. */
   private void upholdList() {
-    long version = committedSettings.get().version();
-    if (version == upheldVersion) return;
-    upheldVersion = version;
+    var settings = committedSettings.get();
+    if (settings.equals(upheld)) return;
+    upheld = settings;
     children.refuse(peer -> !mayGoTo(peer));
     for (var link : farLinks) if (!mayGoTo(link.peer())) link.close();
   }

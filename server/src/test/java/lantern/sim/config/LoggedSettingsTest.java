@@ -212,6 +212,37 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void aRestoreOfEveryRegionSendsNothingToOneThatTheFilesBar() {
+    start(first);
+    var narrow = first.with(nowhere);
+    var restore = backUp(world.machines, narrow);
+    give(narrow);
+    files.applyUntilDone(narrow);
+    files.forgetLog(home);
+    restore.run();
+
+    var stored = store();
+    world.runFor(ofSeconds(10));
+    assertFalse(isServedAbroad(stored));
+
+    give(first);
+    assertTrue(isServedAbroad(stored));
+  }
+
+  @Test
+  void aNarrowingThatComesAfterARestoreStopsNothingUntilItIsOrdered() {
+    start(first);
+    files.forgetLog(home);
+    backUp(world.machines, first).run();
+    give(first.with(nowhere));
+
+    var stored = store();
+    world.runFor(ofSeconds(2));
+
+    assertTrue(isServedAbroad(stored));
+  }
+
+  @Test
   void andIfTheRestoredLogHasSinceTakenALongerTime() {
     start(first);
     var narrow = first.with(nowhere);
@@ -637,6 +668,17 @@ class LoggedSettingsTest {
       var seqs = assertInstanceOf(Page.Events.class, page).events().stream().map(it -> it.seq());
       assertEquals(List.of(earlier.seq(), later.seq()), seqs.toList());
     }
+  }
+
+  private boolean isServedAbroad(Cursor event) {
+    var from = new Cursor(event.epoch(), event.seq() - 1);
+    var pages = new ArrayList<Page>();
+    abroad
+        .process
+        .topics()
+        .read(new Read(world.topics.getFirst(), from, 1, 64 << 10, false), pages::add);
+    world.runUntil("it answers", () -> !pages.isEmpty());
+    return pages.getFirst() instanceof Page.Events page && !page.events().isEmpty();
   }
 
   private Cursor store() {

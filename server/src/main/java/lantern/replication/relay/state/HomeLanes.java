@@ -60,7 +60,7 @@ public interface HomeLanes {
    */
   boolean contradicts(Lane copy, Entry first, Entry configuration);
 
-  /** Gives the settings at the newest committed entry of a copy of any lane, at little cost. */
+  /** Gives the settings by which a copy of any lane may be sent on, at little cost. */
   Supplier<HomeSettings> settingsIn(Lane copy);
 
   /** That of what has committed in a copy of any lane. */
