@@ -56,6 +56,12 @@ final class CertifiedPeers implements PeerTls {
     return isGateway(alternativeNames(session)) || namesAny(session);
   }
 
+  @Override
+  public boolean isOfAnyReplica(SSLSession session) {
+    var names = alternativeNames(session);
+    return !names.isEmpty() && !isGateway(names);
+  }
+
   /** With a dot in its id, any host that the authority has signed for could call. */
   @Override
   public boolean allowsRollCall(SSLSession session, ReplicaId id) {

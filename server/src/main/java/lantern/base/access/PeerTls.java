@@ -32,6 +32,9 @@ public interface PeerTls {
    */
   boolean allowsRollCall(SSLSession session, ReplicaId id);
 
+  /** The other end's certificate is for a replica, though it may name none that is listed today. */
+  boolean isOfAnyReplica(SSLSession session);
+
   /** The other end's certificate is a gateway's, or a replica's, which may do all that one may. */
   boolean allowsGateway(SSLSession session);
 }

@@ -6,6 +6,11 @@ import lantern.base.cluster.ReplicaId;
 public interface Pipe {
   ReplicaId peer();
 
+  /** False for a caller of the fence whose certificate does not bear its id out. */
+  default boolean isProven() {
+    return true;
+  }
+
   /** Queues one frame made of two parts, and never blocks. Frames of one turn share a write. */
   void send(byte[] head, byte[] body);
 

@@ -128,8 +128,9 @@ final class Acceptor {
           } else {
             admit(channel, greeting, isGateway);
             deadline.cancel(false);
-            sink.opened(
-                answer(channel, greeting, opened -> sink.framesOf(opened, greeting)), greeting);
+            var connection = answer(channel, greeting, opened -> sink.framesOf(opened, greeting));
+            if (greeting.isForFence() && !isCertified(channel, greeting)) connection.doubt();
+            sink.opened(connection, greeting);
           }
         };
     channel.pipeline().addLast(channels.receiver(channel, firstFrame)).fireChannelRead(firstBytes);
@@ -168,9 +169,15 @@ final class Acceptor {
     if (isGateway && !mayBeGateway(channel)) {
       throw new WireReader.Malformed("its certificate does not name " + PeerTls.GATEWAY_NAME);
     }
-    if (!isGateway && !isCertified(channel, greeting)) {
+    if (!isGateway && !isCertified(channel, greeting) && !mayBeOldMachine(channel, greeting)) {
       throw new WireReader.Malformed("its certificate does not name " + greeting.from());
     }
+  }
+
+  /** Its certificate may name only a host that the config file has dropped. */
+  private boolean mayBeOldMachine(Channel channel, Greeting greeting) {
+    return greeting.isForFence()
+        && channels.tls.orElseThrow().isOfAnyReplica(Channels.tlsSession(channel));
   }
 
   private boolean mayBeGateway(Channel channel) {

@@ -24,6 +24,7 @@ final class Connection implements Pipe {
   private long heardAtNanos = System.nanoTime();
   private int unsentLimitBytes;
   private boolean closed;
+  private boolean isProven = true;
 
   Connection(ReplicaId peer, Consumer<Connection> needsFlush) {
     this.peer = peer;
@@ -47,6 +48,15 @@ final class Connection implements Pipe {
   @Override
   public ReplicaId peer() {
     return peer;
+  }
+
+  void doubt() {
+    isProven = false;
+  }
+
+  @Override
+  public boolean isProven() {
+    return isProven;
   }
 
   @Override

@@ -86,11 +86,20 @@ final class FenceFile {
     this.file = file;
   }
 
-  /** Nothing if the file is missing or damaged. The other replicas then say it all again. */
-  FenceMemory read() {
-    if (Files.notExists(file)) return written;
+  /**
+   * Nothing if the file is missing or damaged. The other replicas then say it all again. A read
+   * that fails proves neither, so it throws.
+   */
+  FenceMemory read() throws IOException {
+    if (Files.notExists(file) || !Files.isDirectory(file.resolveSibling("."))) return written;
+    byte[] bytes;
     try {
-      var contents = Json.read(SmallFiles.read(file), Contents.class);
+      bytes = SmallFiles.read(file);
+    } catch (IOException failure) {
+      throw new IOException("cannot read " + file + ": " + failure.getMessage(), failure);
+    }
+    try {
+      var contents = Json.read(bytes, Contents.class);
       written =
           new FenceMemory(
               contents.replaced.stream().map(Row::toSighting).toList(),
@@ -105,9 +114,12 @@ final class FenceFile {
     return written;
   }
 
-  /** If this process ends early, nothing else will tell the next that the folder was a copy. */
+  /**
+   * If this process ends early, nothing else will tell the next that the folder was a copy. Call
+   * {@link #read} first.
+   */
   void noteCopy() {
-    save(read().ofACopy());
+    save(written.ofACopy());
   }
 
   /**

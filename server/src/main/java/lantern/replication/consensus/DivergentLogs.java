@@ -88,6 +88,8 @@ final class DivergentLogs {
   /** A rival may have given out this replica's numbers too, so its leader hears of them. */
   void tick(long nowNanos) {
     if (listenUntilNanos.isEmpty()) listenUntilNanos = OptionalLong.of(nowNanos + LISTEN_NANOS);
+    // An operator's word lapses, and the voter that it let lead must not stop then.
+    hasHeardAny |= !host.neighbours.isEmpty() && host.gone.containsAll(host.neighbours);
     hasWaited |= nowNanos >= listenUntilNanos.getAsLong();
     if (nowNanos >= reviewAtNanos) {
       reviewAtNanos = nowNanos + REVIEW_NANOS;

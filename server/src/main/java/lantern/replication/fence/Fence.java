@@ -250,7 +250,7 @@ public final class Fence implements Endpoint {
     if (!(links.hear(link, message).orElse(null) instanceof Call call)) return;
     hasNews = true;
     var peer = link.peer();
-    if (topology.has(peer) && topology.regionOf(peer).equals(message.home())) {
+    if (isListed(call) && topology.regionOf(peer).equals(message.home())) {
       replace(message.replaced());
       memory = memory.withHeirs(message.heirs(), own.tenure().id());
       if (call.dialled != null && !call.dialled.equals(home)) {
@@ -371,6 +371,10 @@ public final class Fence implements Endpoint {
     return addresses.stream().anyMatch(it -> memory.stoodAt(home.tenure(), it));
   }
 
+  private boolean isListed(Call call) {
+    return topology.has(call.link.peer()) && call.link.pipe().isProven();
+  }
+
   /** Whether it is a listed replica of another region. */
   private boolean isAbroad(ReplicaId peer) {
     return topology.has(peer) && !topology.regionOf(peer).equals(home);
@@ -441,7 +445,10 @@ public final class Fence implements Endpoint {
    * aside, since an order can replace it.
    */
   private void reviewFooting(long tenure, long nowNanos) {
-    var abroad = links.answering(nowNanos).stream().filter(it -> isAbroad(it.link.peer())).toList();
+    var abroad =
+        links.answering(nowNanos).stream()
+            .filter(it -> isListed(it) && isAbroad(it.link.peer()))
+            .toList();
     var heard = abroad.stream().map(call -> requireNonNull(call.heard)).toList();
     boolean isTaken = heard.stream().anyMatch(it -> it.yours() == tenure);
     if (isTaken
@@ -501,7 +508,7 @@ public final class Fence implements Endpoint {
   /** A caller may have yet to hear that the tenure which it found here has ended too. */
   private boolean standsInAnothersPlace(long nowNanos) {
     return links.answering(nowNanos).stream()
-        .filter(call -> topology.has(call.link.peer()))
+        .filter(this::isListed)
         .map(call -> requireNonNull(call.heard).inYourPlace())
         .anyMatch(tenure -> tenure != 0 && !isReplaced(tenure));
   }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import lantern.base.access.PeerTls;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.base.peer.Link;
@@ -29,7 +30,12 @@ final class Loopback implements AutoCloseable {
   private Consumer<byte[]> datagrams = _ -> {};
 
   Loopback(Config config, ReplicaId self, Consumer<byte[]> datagrams) throws IOException {
-    this(config, self);
+    this(config, self, Optional.empty(), datagrams);
+  }
+
+  Loopback(Config config, ReplicaId self, Optional<PeerTls> tls, Consumer<byte[]> datagrams)
+      throws IOException {
+    this(config, self, tls);
     this.datagrams = datagrams;
     var listed = config.replica(self).peer();
     network.listen(new InetSocketAddress(listed.getHostString(), listed.getPort()));
@@ -37,6 +43,10 @@ final class Loopback implements AutoCloseable {
 
   /** It does not listen. */
   Loopback(Config config, ReplicaId self) {
+    this(config, self, Optional.empty());
+  }
+
+  Loopback(Config config, ReplicaId self, Optional<PeerTls> tls) {
     var threads = new DefaultThreadFactory("peer-" + self);
     loop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandler()).next();
     var inbox =
@@ -52,7 +62,7 @@ final class Loopback implements AutoCloseable {
             datagrams.accept(datagram);
           }
         };
-    network = new PeerNetwork(loop, config, self, Optional.empty(), inbox);
+    network = new PeerNetwork(loop, config, self, tls, inbox);
   }
 
   static Config config(Path folder, int portOfA, int portOfB) throws IOException {

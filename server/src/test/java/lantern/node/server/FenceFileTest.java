@@ -1,6 +1,7 @@
 package lantern.node.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,17 +32,19 @@ class FenceFileTest {
   @TempDir Path folder;
 
   @Test
-  void theNextProcessReadsWhatWasSaved() {
+  void theNextProcessReadsWhatWasSaved() throws IOException {
     assertEquals(MEMORY, new FenceFile(folder.resolve("fence")).save(MEMORY));
 
     assertEquals(MEMORY, new FenceFile(folder.resolve("fence")).read());
   }
 
   @Test
-  void aCopyIsNotedAndTheRestIsKept() {
+  void aCopyIsNotedAndTheRestIsKept() throws IOException {
     new FenceFile(folder.resolve("fence")).save(MEMORY);
 
-    new FenceFile(folder.resolve("fence")).noteCopy();
+    var file = new FenceFile(folder.resolve("fence"));
+    file.read();
+    file.noteCopy();
 
     var read = new FenceFile(folder.resolve("fence")).read();
     assertEquals(new Footing(-7, true, false), read.footing());
@@ -56,6 +59,13 @@ class FenceFileTest {
 
     Files.createDirectory(folder.resolve("missing"));
     assertEquals(MEMORY, file.save(MEMORY));
+  }
+
+  @Test
+  void aReadThatFailsIsNotTakenForAnEmptyRecord() throws IOException {
+    var path = Files.createDirectory(folder.resolve("fence"));
+
+    assertThrows(IOException.class, new FenceFile(path)::read);
   }
 
   @ParameterizedTest

@@ -199,6 +199,36 @@ class FormationTest {
   }
 
   @Test
+  void norDoesItOnceItHasReadTheRightFileWithNoRestart() {
+    create(Settings.of(3));
+    form();
+    world.judge.historyIsLost = true;
+    world.isolate(List.of(first));
+    formAlone(first.wipe());
+    store(first);
+
+    first.takeNewFile();
+    world.runFor(ofMillis(50));
+
+    assertRefusesFor(ofSeconds(10), first);
+    assertSays("has heard none of the other replicas", world.group(first, lane(0)).trouble());
+  }
+
+  @Test
+  void aSoleVoterWhoseNeighboursAreVouchedGoneOutlastsTheOrder() {
+    create(Settings.of(3));
+    formAlone(first);
+    store(first);
+    first.takeNewFile();
+    world.runFor(ofSeconds(1));
+
+    first.process.change(new Change.Vouch(rest.stream().map(it -> it.id).toList(), false));
+    world.runFor(ofSeconds(40));
+
+    assertInstanceOf(Outcome.Stored.class, world.publish(first, topic));
+  }
+
+  @Test
   void whatAnUnformedMachineReceivesEndsNoHold() {
     create(Settings.of(3, 1).withRetention(ofSeconds(2), ofMinutes(30)));
     form();

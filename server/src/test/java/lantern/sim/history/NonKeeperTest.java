@@ -2,11 +2,13 @@ package lantern.sim.history;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import lantern.KnownBug;
@@ -85,6 +87,7 @@ class NonKeeperTest {
     first.wipe().listing(List.of(first)).start();
     world.runFor(ofSeconds(5));
 
+    vouchThatTheRestAreGone();
     first.listing(home).relist();
     mend.run();
 
@@ -103,6 +106,7 @@ class NonKeeperTest {
     store();
 
     for (var machine : running.reversed()) {
+      if (machine == first) vouchThatTheRestAreGone();
       files.give(machine, () -> files.listing(world.machines, ofMinutes(10)));
       assertIsBelievedThroughACut();
     }
@@ -147,6 +151,12 @@ class NonKeeperTest {
     mend.run();
 
     store();
+  }
+
+  /** A sole voter otherwise stops once its file lists neighbours that it has never heard. */
+  private void vouchThatTheRestAreGone() {
+    var ids = rest.stream().map(it -> it.id).toList();
+    assertEquals(Optional.empty(), first.process.change(new Change.Vouch(ids, false)));
   }
 
   private void shrinkToOne(boolean stopsEachInTurn) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Optional;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.topic.Cursor;
@@ -106,10 +107,17 @@ class OtherHistoryTest {
     first.wipe().listing(List.of(first)).start();
     world.runFor(ofSeconds(5));
 
+    vouchThatTheRestAreGone();
     first.takeNewFile();
     mend.run();
 
     assertTheFirstIsNotTakenForTheHome(acknowledged);
+  }
+
+  /** A sole voter otherwise stops once its file lists neighbours that it has never heard. */
+  private void vouchThatTheRestAreGone() {
+    var rest = home.subList(1, 3).stream().map(it -> it.id).toList();
+    assertEquals(Optional.empty(), first.process.change(new Change.Vouch(rest, false)));
   }
 
   @Test
@@ -117,6 +125,7 @@ class OtherHistoryTest {
     create(Settings.of(3, 1));
     first.listing(List.of(first)).start();
     world.runFor(ofSeconds(3));
+    vouchThatTheRestAreGone();
     first.takeNewFile();
     far.start();
     var before = store(far);
