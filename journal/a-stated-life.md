@@ -39,6 +39,7 @@ What is left cannot be avoided. Two machines on a wrongly raised file, or one on
 | Confirm by equal peer addresses | Regions may reach each other's peer ports through proxies, so such a home would never form | The peer or the admin address, of each replica by itself |
 | `--unconfirmed` counts as confirmed | A home that began so and was given up would take the publishes meant for a later one of the same number. 0.8.0 got that right | It may begin, but other regions refuse it until one confirms it |
 | A folder takes its number only at the start | The command prints the missing line after the new machines have started, so each would have needed a restart | An empty replica takes it while it runs |
+| Refuse life 1 only if the home may have formed before | A home that no other region copies always looks new, and would have been replaced with no fence | Every `--accept-loss` needs a raised number |
 | `life` is one file | Damage to one small file would stop a replica that 0.8.0 restarts | Two copies |
 | Freeze only 0.8.0's ended tenures | A replacement that it had given up would pass for life 1 after the upgrade | Its heirs are frozen too |
 

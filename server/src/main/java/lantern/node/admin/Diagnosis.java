@@ -105,7 +105,7 @@ final class Diagnosis {
   private void checkLife(RegionView home, List<ReplicaState> everyone) {
     String name = home.region();
     int known = LifeView.highest(everyone, name, LifeView::known);
-    int logged = LifeView.highest(everyone, name, LifeView::logged);
+    int used = LifeView.highest(everyone, name, LifeView::used);
     int held = home.states().stream().mapToInt(ReplicaState::life).min().orElse(Lives.MAX);
     for (var state : everyone) {
       int filed = LifeView.highest(List.of(state), name, LifeView::filed);
@@ -114,7 +114,7 @@ final class Diagnosis {
             state,
             "its config file alone raises %s to life %d, so it does not work with that home. If that is a mistake, put the number in `lives` back, which loses nothing. Otherwise give every process the file"
                 .formatted(name, filed));
-      } else if (filed == known && filed > Math.max(held, logged)) {
+      } else if (filed == known && filed > Math.max(held, used)) {
         note(
             state,
             "its config file raises %s to life %d, which fences that home's folders of life %d. To replace the home, start its replicas on empty folders. If it is a mistake, no event is lost: give every process `lives` with `%1$s: %4$d`, and restart that home's replicas with their folders marked as restored"

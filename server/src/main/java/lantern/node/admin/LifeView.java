@@ -6,9 +6,9 @@ import lantern.base.cluster.Lives;
 import lantern.replication.fence.HomeLife;
 
 /** What one replica has on a home's life. See {@link HomeLife}. */
-public record LifeView(String home, int filed, int known, int logged) {
+public record LifeView(String home, int filed, int known, int used) {
   static LifeView of(HomeLife it) {
-    return new LifeView(it.home().name(), it.filed(), it.known(), it.logged());
+    return new LifeView(it.home().name(), it.filed(), it.known(), it.used());
   }
 
   /** The highest number of that kind which any of these replicas has for a home. */

@@ -83,7 +83,7 @@ final class FormCommand implements Callable<Integer> {
     var refusal = objectionTo(check, view, config, region);
     if (refusal.isPresent()) return refuse(refusal.get());
     System.out.println("Forming " + region + ", as soon as all its replicas are up.");
-    if (acceptsLoss && !(check instanceof FormingCheck.New) && !isRaised(view, config, region)) {
+    if (acceptsLoss && !isRaised(view, config, region)) {
       System.out.println(
           "This order cannot fence, since the life of %s is not raised. If it has old machines, keep them from starting."
               .formatted(region));
@@ -102,7 +102,7 @@ final class FormCommand implements Callable<Integer> {
 
   private Optional<String> objectionTo(
       FormingCheck check, ClusterView view, Config config, Region region) {
-    if (check instanceof FormingCheck.New || goesAhead(view, config, region))
+    if (acceptsLoss ? goesAhead(view, config, region) : check instanceof FormingCheck.New)
       return Optional.empty();
     String raise = config.lives().askToRaise(region, usedLife(view, region));
     if (view.states().stream().anyMatch(it -> it.life() == 0)) {
@@ -117,15 +117,16 @@ final class FormCommand implements Callable<Integer> {
           case FormingCheck.Unknown(var silent) when !acceptsLoss ->
               "cannot tell whether %s has formed before (%s: %s). If it is new, add --accept-loss --unconfirmed"
                   .formatted(region, silent.id(), silent.error());
+          case FormingCheck.New _ -> raise + ". If the region is new, leave --accept-loss out";
           case FormingCheck.Unknown _ ->
               raise + ". If the region is new, add --unconfirmed instead";
           default -> raise;
         });
   }
 
-  /** Whether it does not matter that the region may have formed before. */
+  /** A home that no other region copies looks new, so every accepted loss needs a new life. */
   private boolean goesAhead(ClusterView view, Config config, Region region) {
-    return acceptsLoss && (isUnconfirmed || isRaised(view, config, region));
+    return isUnconfirmed || view.regions().size() == 1 || isRaised(view, config, region);
   }
 
   private static boolean isRaised(ClusterView view, Config config, Region region) {
@@ -133,7 +134,7 @@ final class FormCommand implements Callable<Integer> {
   }
 
   private static int usedLife(ClusterView view, Region region) {
-    return LifeView.highest(view.states(), region.name(), LifeView::logged);
+    return LifeView.highest(view.states(), region.name(), LifeView::used);
   }
 
   /** Waits for the answers that it needs. */

@@ -18,7 +18,7 @@ import lantern.replication.fence.FormerFence;
 final class FormerFenceFile {
   private static final System.Logger LOG = System.getLogger(FormerFenceFile.class.getName());
 
-  private record Row(String home, long tenure) {
+  record Row(String home, long tenure) {
     Row {
       requireNonNull(home);
     }

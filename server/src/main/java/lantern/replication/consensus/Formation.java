@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import lantern.base.cluster.Lives;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.history.Lineage;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +82,7 @@ final class Formation {
     if (isUnconfirmed) host.fence.waiveConfirmation(untilNanos);
     if (!areAllEmpty() || !isRefused(order)) return Optional.empty();
     if (acceptsLoss) {
-      int used = Math.max(host.topology.life(home), host.fence.copiedElsewhere());
-      return Optional.of(host.topology.lives().askToRaise(home, used));
+      return Optional.of(host.topology.lives().askToRaise(home, host.fence.usedLife()));
     }
     return Optional.of(
         "%s has formed before, and another region still holds its events. Start its replicas on their own folders. If those are lost, add --accept-loss: its topics then start again, and every viewer reloads"
@@ -114,7 +112,7 @@ final class Formation {
     isOrderCleared =
         isUnformed
             && order != null
-            && (goesByWitnesses(order) ? host.witnesses.ask(nowNanos) : host.fence.hasAsked())
+            && (order.acceptsLoss ? host.fence.hasAsked() : host.witnesses.ask(nowNanos))
             && !isRefused(order);
     if (isUnformed && !hasAskedForOrder && !isOrdered() && host.goneOnWithout.isEmpty()) {
       hasAskedForOrder = true;
@@ -122,15 +120,12 @@ final class Formation {
     }
   }
 
-  /** A loss is accepted only with a new life, which fences the old machines, or with no fence. */
-  private boolean goesByWitnesses(Order order) {
-    return !order.acceptsLoss
-        || (!order.isUnconfirmed && host.fence.shown().number() == Lives.FIRST);
-  }
-
+  /** A loss is accepted only in a new life, which fences the old machines, if anything can. */
   private boolean isRefused(Order order) {
-    if (goesByWitnesses(order)) return isHeldElsewhere();
-    return !order.isUnconfirmed && host.fence.copiedElsewhere() >= host.fence.shown().number();
+    if (!order.acceptsLoss) return isHeldElsewhere();
+    return !order.isUnconfirmed
+        && host.topology.regions().size() > 1
+        && host.fence.usedLife() >= host.fence.shown().number();
   }
 
   /** Whether a lane that is empty here may stand for election, and so write a first entry. */

@@ -58,7 +58,7 @@ public final class Fence implements Endpoint {
   private long tickAtNanos;
   private long ticks;
   private long waivedUntilNanos;
-  private int copiedElsewhere;
+  private int usedLife = Lives.FIRST;
   private boolean hasAnswer;
   private boolean hasNews;
 
@@ -174,9 +174,9 @@ public final class Fence implements Endpoint {
     waivedUntilNanos = untilNanos;
   }
 
-  /** The latest life of this home that an answering region has in its copy of the log. */
-  public int copiedElsewhere() {
-    return copiedElsewhere;
+  /** The latest life of this home that another region has seen at work, or else the first. */
+  public int usedLife() {
+    return usedLife;
   }
 
   /** Why a running replica must not take that config file. */
@@ -271,12 +271,14 @@ public final class Fence implements Endpoint {
     former = former.plus(answer.former());
     if (!isAbroad) return;
     hasAnswer = true;
+    if (answer.holding().works() && answer.isConfirmed())
+      known.noteUsed(answer.home(), answer.life());
     if (answer.holding().works()
         && former.hasHeir(answer.home())
         && !former.hasEnded(answer.tenure()))
       former = former.withHeir(answer.home(), answer.tenure());
     var ours = answer.on(home);
-    copiedElsewhere = Math.max(copiedElsewhere, ours.logged());
+    usedLife = Math.max(usedLife, ours.used());
     if (listsThisMachine(answer)) return;
     // A file that has both raised the number and dropped this machine needs no second.
     if (ours.filed() > life.number()) known.learn(home, ours.filed());

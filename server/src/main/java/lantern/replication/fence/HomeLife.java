@@ -11,9 +11,9 @@ import lantern.replication.history.Tenure;
  *
  * @param filed the number in its config file
  * @param known the highest that two sources have stated, here or at a replica that it has dialled
- * @param logged the number in its copy of that home's log
+ * @param used the latest in which it has heard that home work, or that its copy of the log records
  */
-public record HomeLife(Region home, int filed, int known, int logged) {
+public record HomeLife(Region home, int filed, int known, int used) {
   static HomeLife first(Region home) {
     return new HomeLife(home, Lives.FIRST, Lives.FIRST, Lives.FIRST);
   }
@@ -24,6 +24,6 @@ public record HomeLife(Region home, int filed, int known, int logged) {
   }
 
   void write(WireWriter out) {
-    out.text(home.name()).number(filed).number(known).number(logged);
+    out.text(home.name()).number(filed).number(known).number(used);
   }
 }

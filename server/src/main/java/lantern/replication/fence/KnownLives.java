@@ -17,6 +17,7 @@ final class KnownLives {
   private final boolean mayBeADrills;
   private volatile Lives known = Lives.UNSTATED;
   private volatile Lives logged = Lives.UNSTATED;
+  private volatile Lives used = Lives.UNSTATED;
 
   /**
    * @param mayBeADrills the folder has just been copied or marked, so its logs alone bar nobody
@@ -30,7 +31,9 @@ final class KnownLives {
   /** A region that is removed and added again starts afresh. */
   private void forgetRemoved() {
     for (var home : known.raised().keySet()) {
-      if (!topology.has(home)) known = known.with(home, Lives.FIRST);
+      if (topology.has(home)) continue;
+      known = known.with(home, Lives.FIRST);
+      used = used.with(home, Lives.FIRST);
     }
   }
 
@@ -50,6 +53,11 @@ final class KnownLives {
     second(home, life);
   }
 
+  /** A home that no other region copies has no other witness that a number is spent. */
+  void noteUsed(Region home, int life) {
+    if (life > used.of(home)) used = used.with(home, life);
+  }
+
   /** Takes a number that something other than this replica's config file states. */
   void second(Region home, int life) {
     learn(home, Math.min(life, topology.life(home)));
@@ -63,7 +71,8 @@ final class KnownLives {
 
   List<HomeLife> raised() {
     return topology.regions().stream()
-        .map(it -> new HomeLife(it, topology.life(it), of(it), logged.of(it)))
+        .map(
+            it -> new HomeLife(it, topology.life(it), of(it), Math.max(used.of(it), logged.of(it))))
         .filter(it -> !it.equals(HomeLife.first(it.home())))
         .toList();
   }
