@@ -6,7 +6,7 @@
 
 **Fix.** A log that has gone on into another epoch moves the reading of the one that it left just past its end. It never lowers it, so a drill on an older snapshot still leaves the sound volume alone.
 
-**What is left.** A replica that crossed the change of epoch by installing a snapshot does not know where the old one ended.
+**What is left.** A replica that crossed the change of epoch by installing a snapshot did not know where the old one ended. [That was fixed later](guard-misses-an-epoch-crossed-by-snapshot.md).
 
 **Cost.** Folders that return after a drill on their exact copies, under the same ids on the same machines, are suspect.
 

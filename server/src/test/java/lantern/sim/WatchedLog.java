@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import lantern.base.cluster.LaneId;
@@ -154,6 +155,11 @@ public final class WatchedLog implements LaneLog {
   @Override
   public void store(HardState hardState) {
     log.store(hardState);
+  }
+
+  @Override
+  public void noteEpochEnds(Map<Epoch, Long> lastPositions) {
+    log.noteEpochEnds(lastPositions);
   }
 
   @Override

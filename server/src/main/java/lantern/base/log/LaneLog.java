@@ -1,6 +1,7 @@
 package lantern.base.log;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import lantern.base.topic.Epoch;
@@ -90,6 +91,9 @@ public interface LaneLog {
   void store(HardState hardState);
 
   boolean isHardStateSynced();
+
+  /** Says where the earlier epochs of this log's history ended, though those entries are gone. */
+  default void noteEpochEnds(Map<Epoch, Long> lastPositions) {}
 
   /** The first position of a committed stretch that a read found damaged, or could not read. */
   OptionalLong damagedPosition();

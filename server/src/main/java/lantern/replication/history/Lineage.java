@@ -1,7 +1,9 @@
 package lantern.replication.history;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.base.log.Entry;
@@ -94,6 +96,13 @@ public record Lineage(List<Landmark> landmarks) {
             .mapToObj(next -> landmarks.get(next - 1))
             .filter(it -> it.position > 0)
             .toList());
+  }
+
+  /** The last position of each of the latest former epochs. A rollback guard has room for these. */
+  public Map<Epoch, Long> recentEpochEnds() {
+    var ends = new LinkedHashMap<Epoch, Long>();
+    endsOfFormerEpochs().newest(8).landmarks.forEach(it -> ends.put(it.epoch, it.position));
+    return ends;
   }
 
   /** Whether neither history is the start of the other. */

@@ -47,6 +47,10 @@ final class DiskLog implements LaneLog {
   private HardState hardState;
   private List<Entry> repairs = List.of();
   private volatile boolean isChanged = true;
+  private Map<Epoch, Long> epochEnds = Map.of();
+
+  /** The last entry when the rollback guard was last advanced. */
+  private Entry guarded = Entry.NONE;
 
   DiskLog(int number, boolean isHome, Helpers helpers, RecoveredLane found) {
     this.number = number;
@@ -315,20 +319,32 @@ final class DiskLog implements LaneLog {
   /** A suspect log acknowledges nothing, and must not lower the reading that it is short of. */
   synchronized void advance(RollbackGuard rollbackGuard, long walDistance) {
     var reading = new RollbackGuard.Reading(wal.takenThrough(), hardState.term(), walDistance);
-    if (reading.position() > 0 && !hardState.isSuspect()) {
-      rollbackGuard.set(history(), reading);
-      rollbackGuard.endEpochs(number, configurations.values(), reading);
-    }
+    if (reading.position() == 0 || hardState.isSuspect()) return;
+    epochEnds.forEach(
+        (epoch, end) -> {
+          if (end < reading.position()) rollbackGuard.end(historyOf(epoch), end, reading);
+        });
+    // This folder may have held more of its last epoch than the next one started from.
+    if (guarded.position() > 0 && !guarded.epoch().equals(tail.last().epoch()))
+      rollbackGuard.end(historyOf(guarded.epoch()), guarded.position(), reading);
+    guarded = tail.last();
+    rollbackGuard.set(historyOf(guarded.epoch()), reading);
+  }
+
+  @Override
+  public synchronized void noteEpochEnds(Map<Epoch, Long> lastPositions) {
+    epochEnds = lastPositions;
   }
 
   /** Whether it lacks entries that it once held, and does not know that yet. */
   synchronized boolean isShortOf(RollbackGuard rollbackGuard, long walDistance) {
     var reading = new RollbackGuard.Reading(tail.last().position(), hardState.term(), walDistance);
-    return !hardState.isSuspect() && reading.isBehind(rollbackGuard.reading(history()));
+    return !hardState.isSuspect()
+        && reading.isBehind(rollbackGuard.reading(historyOf(tail.last().epoch())));
   }
 
-  private RollbackGuard.History history() {
-    return new RollbackGuard.History(number, tail.last().epoch());
+  private RollbackGuard.History historyOf(Epoch epoch) {
+    return new RollbackGuard.History(number, epoch);
   }
 
   /**

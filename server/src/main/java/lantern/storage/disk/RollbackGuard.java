@@ -2,7 +2,6 @@ package lantern.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
-import lantern.base.log.Entry;
 import lantern.base.topic.Epoch;
 
 /**
@@ -81,21 +80,11 @@ interface RollbackGuard extends Closeable {
   default void awaitWrite() {}
 
   /**
-   * Moves the reading of each epoch that a log has left just past its end, so that a volume from
-   * its last moment is short too. One that had gone further is no ancestor, and keeps its reading.
-   *
-   * @param configurations the log's, oldest first. Each epoch starts with one.
+   * Moves the reading of a history that a log has left just past that position, so that a volume
+   * from its last moment is short too. One that had gone further keeps its reading.
    */
-  default void endEpochs(int lane, Iterable<Entry> configurations, Reading now) {
-    Epoch before = Epoch.NONE;
-    for (Entry entry : configurations) {
-      if (entry.position() > now.position) return;
-      if (!before.equals(Epoch.NONE) && !before.equals(entry.epoch())) {
-        var ended = new History(lane, before);
-        set(ended, reading(ended).orFurther(new Reading(entry.position(), now.term, now.distance)));
-      }
-      before = entry.epoch();
-    }
+  default void end(History left, long lastPosition, Reading now) {
+    set(left, reading(left).orFurther(new Reading(lastPosition + 1, now.term, now.distance)));
   }
 
   @Override
