@@ -10,4 +10,6 @@
 
 **Cost.** A region that grows from one takes no publishes from when it reads the new file until it hears a newcomer. The guide already says to start the newcomers first.
 
+**Changed tests.** Five scenarios of `NonKeeperTest` and `OtherHistoryTest` needed a sole voter that leads beside neighbours which it has never heard, to see whether another region believes it. That state is the bug. They now reach it by vouching the neighbours gone, and assert what they did.
+
 **Tests.** `FormationTest.norDoesItOnceItHasReadTheRightFileWithNoRestart`, and `aSoleVoterWhoseNeighboursAreVouchedGoneOutlastsTheOrder`.

@@ -8,4 +8,4 @@
 
 **Fix.** A read that fails stops the start, before the folder is opened.
 
-**Test.** `FenceFileTest.aReadThatFailsIsNotTakenForAnEmptyRecord`.
+**Test.** `FormerFenceFileTest.aReadThatFailsIsNotTakenForAnEmptyRecord`, and `LifeFileTest` for the file that has [taken its place](../a-stated-life.md).

@@ -89,7 +89,7 @@ final class DivergentLogs {
   void tick(long nowNanos) {
     if (listenUntilNanos.isEmpty()) listenUntilNanos = OptionalLong.of(nowNanos + LISTEN_NANOS);
     // An operator's word lapses, and the voter that it let lead must not stop then.
-    hasHeardAny |= !host.gone.isEmpty() && host.gone.containsAll(host.neighbours);
+    hasHeardAny |= !host.neighbours.isEmpty() && host.gone.containsAll(host.neighbours);
     hasWaited |= nowNanos >= listenUntilNanos.getAsLong();
     if (nowNanos >= reviewAtNanos) {
       reviewAtNanos = nowNanos + REVIEW_NANOS;
