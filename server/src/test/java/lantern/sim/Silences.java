@@ -195,7 +195,8 @@ final class Silences {
                 || isFull(path.bottleneck)
                 || isFull(path.egress);
         if (from.region.equals(to.region)) {
-          if (isFaulty || isAway || areOfTwoLives(from, to)) troubledAtNanos[regionOf(from)] = nowNanos;
+          if (isFaulty || isAway || areOfTwoLives(from, to))
+            troubledAtNanos[regionOf(from)] = nowNanos;
         } else {
           if (isAway && process != null) sentDatagram(from, to);
           if (isFaulty)
@@ -247,7 +248,10 @@ final class Silences {
 
   /** Listed neighbours have no link while their config files have given them different numbers. */
   private static boolean areOfTwoLives(Machine one, Machine other) {
-    return one.isUp() && other.isUp() && !one.isOld && !other.isOld
+    return one.isUp()
+        && other.isUp()
+        && !one.isOld
+        && !other.isOld
         && one.process.life() != other.process.life();
   }
 

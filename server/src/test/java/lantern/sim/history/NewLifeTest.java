@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import lantern.KnownBug;
+import lantern.base.cluster.Residency;
 import lantern.sim.Machine;
 import lantern.sim.Orders;
 import lantern.sim.Replacement;
@@ -42,6 +45,22 @@ class NewLifeTest extends LostHome {
   void soIsOneUnderANumberThatHasBeenUsed() {
     create(3, 1);
     loseAndReplace(true);
+    emptyTheHome();
+
+    assertOrderIsRefused("`lives: {lisbon: 3}`");
+  }
+
+  @Test
+  void bothHoldForAHomeThatNoOtherRegionCopies() {
+    world = new World(Settings.of(3, 1), 1);
+    home = world.topology.regions().getFirst();
+    world.restrict(new Residency(Map.of(home, Set.of(home)), Set.of())).settle();
+    emptyTheHome();
+    assertOrderIsRefused("`lives: {lisbon: 2}`");
+
+    world.in(home).forEach(Machine::cutPower);
+    new Replacement(world, home, true).carryOut();
+    world.settle().runFor(PROMISED);
     emptyTheHome();
 
     assertOrderIsRefused("`lives: {lisbon: 3}`");
@@ -180,6 +199,17 @@ class NewLifeTest extends LostHome {
 
     assertNothingIsStoredThrough(site.machines.getFirst());
     assertWaitsForConfirmation(site.machines);
+  }
+
+  /** It looks like the real replacement, beside regions that have yet to get the file. */
+  @Test
+  @KnownBug("unconfirmed-home-serves-on")
+  void norDoesOneThatBeganUnconfirmed() {
+    create(3, 1);
+    var site = rehearse(Orders.Kind.UNCONFIRMED);
+    world.judge.historyIsLost = true;
+
+    assertNothingIsStoredThrough(site.machines.getFirst());
   }
 
   @Test

@@ -1,0 +1,13 @@
+# A replacement that was given up went on acknowledging
+
+**Found by** a tester, which is a model, on real processes of 0.8.0.
+
+**How it showed.** From 25 to 40 s after it had reached Sydney, it acknowledged 15 of 15 publishes of its own clients. All were lost.
+
+**Cause.** No heir that had replaced nothing was named to an ordered caller in a later epoch. That was [the price of an earlier fix](abandoned-home-takes-publishes.md).
+
+**Fix.** [A stated life](../a-stated-life.md). It never forms, since no other region's file has its number and its machines. It now acknowledges 0 of 15.
+
+**Test.** `NewLifeTest#aReplacementThatWasGivenUpAcknowledgesNothing`, and `#norDoesItOnceOtherMachinesAreListedUnderItsNumber`.
+
+**What stays open,** as `unconfirmed-home-serves-on`. One that is ordered with `--unconfirmed` serves its own clients until some region's file has its number or a later one. It hears just what the real replacement hears from a region that has yet to get the file, and that one must go on. `NewLifeTest#norDoesOneThatBeganUnconfirmed` shows it, and is marked.
