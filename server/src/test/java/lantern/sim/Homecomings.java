@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -54,6 +55,17 @@ final class Homecomings implements Watcher {
     world.oldMachines.forEach(Machine::start);
     // The guide's step for a replica that still hears the old home, and so refuses the file.
     world.machines.stream().filter(Host::refusesItsFile).forEach(it -> it.kill().start());
+    world.time.after(SECONDS.toNanos(5), this::beginIfNobodyCanConfirm);
+  }
+
+  /** The guide's step for a raised life while every other region is down, or waits too. */
+  private void beginIfNobodyCanConfirm() {
+    if (firstLost == null) return;
+    if (world.machines.stream().noneMatch(it -> it.isUp() && it.process.replica.fence().mayBegin())) {
+      world.count("homes begun with nobody to confirm them");
+      world.orders.give(Orders.Kind.UNCONFIRMED, world.in(firstLost));
+    }
+    world.time.after(SECONDS.toNanos(5), this::beginIfNobodyCanConfirm);
   }
 
   /** Call it once the world has settled. */

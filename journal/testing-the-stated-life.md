@@ -1,0 +1,30 @@
+# Testing the stated life
+
+The simulator passed the first fence while twelve scripts broke it on real processes. Its worlds had no drill, no abandoned replacement and no moved folder, and its judges had grown an excuse for each failure that they did meet. This entry says what became of those when the fence was [rebuilt](a-stated-life.md).
+
+## Excuses
+
+| It was | Now |
+|---|---|
+| `Nemesis.emptyIfStranded` emptied a restored home that stayed fenced | Gone |
+| `Nemesis.emptyRefusedBackups` emptied a new machine that refused a damaged backup | Gone. A machine that inherits a damaged one's backups counts as damaged, like that one |
+| `isMissingFromFiles` let a sound home stand aside | Gone |
+| Any replica could be fenced beside one that had been restored | Gone. Only one that the script gave a wrong file, an unmarked folder of an earlier life, or damage may be. An empty one may also stop while it records a new number |
+| `Homecomings.isForgotten` switched off old machines that no disk remembered | Gone. Each must be fenced in the end, if its file lists any region's present machines |
+| No replaced home was lost again before another region had found it | Gone |
+| `LostBranches` emptied a fenced folder | `Homecomings` marks or empties it, as the guide says |
+| A viewer that moves to an old machine which is not yet fenced may go back | It stays. The guide's first step moves the viewers, and its first exception is this |
+| What an old machine pulls is not its region's copy, and its datagrams may pass for a restart of the new one | It stays. That concerns second copies, and only until the receiver refuses the old life |
+
+The worlds take two more steps of the guide when the faults end. A replica that still hears the old home, and so refuses the file, is restarted. If no region is left to confirm a raised life, the order is given with `--unconfirmed`.
+
+One check is new: a replica that knows of a life passes no publish to an earlier one.
+
+## Two corrections to the simulator
+
+- It dropped a datagram only if the receiver refused the sender. A real session ends when either side closes its link, so a region seemed to send pieces to a machine that it refused.
+- Neighbours whose files give them different lives have no link. The count of pullers now takes that for a cut.
+
+## The testers' scripts
+
+Each had to raise the number, and [the patch](testing-the-stated-life.patch) has every changed step. No assertion changed. The control of `going-back` now restores with no replacement, and must be offered the way back and take it.
