@@ -1,11 +1,11 @@
-# A folder that was moved forgot the fence
+# A folder that was moved forgot which home had been replaced
 
-**Found by** a tester, which is a model, on real processes.
+**Found by** a tester, which is a model, on real processes of 0.8.0.
 
-**How it showed.** The only replica of the other region was moved to another disk while the new home was down. The old machines returned, and 20 of 20 acknowledged publishes were lost.
+**How it showed.** Sydney's only folder was copied to another disk while the new Lisbon was down. The old machines then booted, and were not fenced. They and Sydney acknowledged 20 of 20 publishes, and all were lost.
 
-**Cause.** A copied folder forgot which homes were replaced, since it might have been a drill's.
+**Cause.** A copied folder emptied its list of replaced homes, since it might be a drill's. The same list [had to be doubted](one-stray-folder-fences-a-sound-home.md) for a drill and believed for a move, and the folders look alike.
 
-**Fix.** [A stated life](../a-stated-life.md), which also has the costs. The number is in the config file, so no folder has to remember it.
+**Fix.** [A stated life](../a-stated-life.md). The number is in the config file, so no folder needs to remember it. The same script now has 0 of 20 acknowledged.
 
-**Test.** `ReplacedHomeTest.aRegionStillKnowsWhateverBefallsItsFoldersWhileTheNewHomeIsDown`.
+**Test.** `ReplacedHomeTest#aRegionStillKnowsWhateverBefallsItsFoldersWhileTheNewHomeIsDown`, with folders that are moved, restored, emptied or left with no logs. Random worlds now move a region's folders.

@@ -7,7 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import lantern.KnownBug;
+import lantern.base.cluster.Residency;
 import lantern.sim.Machine;
 import lantern.sim.Orders;
 import lantern.sim.Replacement;
@@ -17,6 +20,7 @@ import lantern.sim.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a raised life may begin, and what one that was never meant to does to the real home. */
 class NewLifeTest extends LostHome {
@@ -41,6 +45,22 @@ class NewLifeTest extends LostHome {
   void soIsOneUnderANumberThatHasBeenUsed() {
     create(3, 1);
     loseAndReplace(true);
+    emptyTheHome();
+
+    assertOrderIsRefused("`lives: {lisbon: 3}`");
+  }
+
+  @Test
+  void bothHoldForAHomeThatNoOtherRegionCopies() {
+    world = new World(Settings.of(3, 1), 1);
+    home = world.topology.regions().getFirst();
+    world.restrict(new Residency(Map.of(home, Set.of(home)), Set.of())).settle();
+    emptyTheHome();
+    assertOrderIsRefused("`lives: {lisbon: 2}`");
+
+    world.in(home).forEach(Machine::cutPower);
+    new Replacement(world, home, true).carryOut();
+    world.settle().runFor(PROMISED);
     emptyTheHome();
 
     assertOrderIsRefused("`lives: {lisbon: 3}`");
@@ -157,6 +177,19 @@ class NewLifeTest extends LostHome {
   }
 
   @Test
+  void aDrillFencesNobodyThoughTheRealHomeIsDown() {
+    create(3, 1);
+    var before = store(far.getFirst());
+    rehearse(Orders.Kind.UNCONFIRMED);
+
+    old.forEach(Machine::kill);
+    assertNothingIsStoredThrough(far.getFirst());
+    old.forEach(Machine::start);
+
+    assertEquals(after(before), store(far.getFirst()));
+  }
+
+  @Test
   void aReplacementThatWasGivenUpAcknowledgesNothing() {
     create(3, 1);
     old.forEach(Machine::kill);
@@ -166,6 +199,17 @@ class NewLifeTest extends LostHome {
 
     assertNothingIsStoredThrough(site.machines.getFirst());
     assertWaitsForConfirmation(site.machines);
+  }
+
+  /** It looks like the real replacement, beside regions that have yet to get the file. */
+  @Test
+  @KnownBug("unconfirmed-home-serves-on")
+  void norDoesOneThatBeganUnconfirmed() {
+    create(3, 1);
+    var site = rehearse(Orders.Kind.UNCONFIRMED);
+    world.judge.historyIsLost = true;
+
+    assertNothingIsStoredThrough(site.machines.getFirst());
   }
 
   @Test
@@ -180,6 +224,38 @@ class NewLifeTest extends LostHome {
     world.in(home).forEach(Machine::kill);
     assertNothingIsStoredThrough(far.getFirst());
     assertFalse(site.hasFormed());
+  }
+
+  @Test
+  void oneThatBeganUnconfirmedStopsOnceOtherMachinesHaveItsNumber() {
+    create(3, 1);
+    var site = new StandbySite(world, home);
+    var mend = world.isolate(site.machines);
+    loseAndReplace(true);
+    site.machines.forEach(Machine::start);
+    site.keepOrdering(Orders.Kind.UNCONFIRMED);
+    world.runUntil("it has formed", site::hasFormed);
+
+    mend.run();
+
+    assertFencedInTime(site.machines);
+    assertUndisturbedFor(PROMISED);
+  }
+
+  /** Its session comes up, while the link that would stop it is yet to be dialled. */
+  @Test
+  void anUnconfirmedHomeIsPassedNoPublishUnderTheListedNumber() {
+    create(3, 1);
+    world.wires.answersCallers = true;
+    var site = new StandbySite(world, home);
+    site.machines.forEach(it -> world.wires.path(it, far.getFirst()).hasStaleName = true);
+    loseAndReplace(true).fresh.forEach(Machine::kill);
+
+    site.machines.forEach(Machine::start);
+    site.keepOrdering(Orders.Kind.UNCONFIRMED);
+    world.runUntil("it has formed", site::hasFormed);
+
+    assertNothingIsStoredThrough(far.getFirst());
   }
 
   @Test
@@ -291,9 +367,23 @@ class NewLifeTest extends LostHome {
     world.settle();
   }
 
+  @Test
+  void oneMachineOnAWronglyRaisedFileStopsNoHome() {
+    startOneOnARaisedFile(1, false);
+  }
+
+  @Test
+  void norDoesOneOfThatHome() {
+    startOneOnARaisedFile(0, false);
+  }
+
   @ParameterizedTest
-  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
-  void oneMachineOnAWronglyRaisedFileStopsNoHome(int region, boolean isEmpty) {
+  @ValueSource(ints = {0, 1})
+  void norOneOnAnEmptyFolder(int region) {
+    startOneOnARaisedFile(region, true);
+  }
+
+  private void startOneOnARaisedFile(int region, boolean isEmpty) {
     create(3, 3);
     var before = store(far.getFirst());
     var machine = world.in(region).getLast();
