@@ -12,6 +12,7 @@ import { java, output } from '../test/programs.ts';
 import { range } from '../typescript/test/fakes.ts';
 import { Adapter, outcomes, type Settings } from './adapter.ts';
 import { LIBRARIES, type Library } from './libraries.ts';
+import { edit } from './reading-feeds.ts';
 import { PROJECT, TOPIC } from './scene.ts';
 import { type Ask, ScriptedServer } from './scripted-server.ts';
 
@@ -114,6 +115,17 @@ describe('java', { concurrency: 3, skip: named('java').length === 0 }, () => {
       return server.home.store(post);
     };
     equal(await run('wait-for-all-in-listener', `${server.addresses[0]}`), '1 1');
+  });
+
+  test('and for a new feed, whose listener then hears of its start first', async (t) => {
+    const server = await ScriptedServer.start(t);
+    server.emit(TOPIC, 1);
+    server.afterPostSteps = (post) => {
+      edit(server, 3, 1);
+      return server.home.store(post);
+    };
+    const outcome = await run('wait-for-a-feed-in-listener', `${server.addresses[0]}`);
+    equal(outcome, `${Array(8).fill('e-0')} ${PROJECT}/3`);
   });
 
   test('a listener that was only slow gets its place from its own socket', async (t) => {

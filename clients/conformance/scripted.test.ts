@@ -4,11 +4,14 @@ import { after, before, describe, test } from 'node:test';
 import { Adapter } from './adapter.ts';
 import { LIBRARIES } from './libraries.ts';
 import { PUBLISHING } from './publishing.ts';
+import { READING_FEEDS } from './reading-feeds.ts';
 import { REVOKING } from './revoking.ts';
 import { ScriptedServer } from './scripted-server.ts';
 import { SUBSCRIBING } from './subscribing.ts';
 
-for (const { name, command, cases = { ...PUBLISHING, ...REVOKING, ...SUBSCRIBING } } of LIBRARIES) {
+const ALL_CASES = { ...PUBLISHING, ...REVOKING, ...SUBSCRIBING, ...READING_FEEDS };
+
+for (const { name, command, cases = ALL_CASES } of LIBRARIES) {
   describe(name, { concurrency: 16 }, () => {
     let program: string[];
     let adapter: Adapter;

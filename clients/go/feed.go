@@ -2,6 +2,7 @@ package lantern
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,7 +27,7 @@ var feedPattern = regexp.MustCompile(`^[^/*]+(/[^/*]+)?/\*$`)
 // The loop ends as that of [Client.Subscribe] does, or with [ErrNoFeed].
 func (c *Client) Feed(ctx context.Context, feed, cursor string, options ...SubscribeOption) iter.Seq2[Frame, error] {
 	return func(yield func(Frame, error) bool) {
-		r := feedReader{client: c, feed: feed, yield: yield}
+		r := feedReader{client: c, feed: feed, yield: yield, stop: func() {}}
 		for _, option := range options {
 			option(&r.options)
 		}
@@ -36,19 +37,18 @@ func (c *Client) Feed(ctx context.Context, feed, cursor string, options ...Subsc
 	}
 }
 
-var (
-	errLeft = errors.New("the loop was left")
-	errGap  = errors.New("a part was reset")
-)
+var errLeft = errors.New("the loop was left")
 
-// A feedReader reads a feed's parts as one. With no cursor, and after a gap, it first asks each part
-// where it stands. So a cursor is always whole, and a gap is told once.
+// A feedReader reads a feed's parts as one. With no cursor, and after a gap, it reads each from its
+// head, and yields nothing until all have answered. So a cursor is always whole, and a gap is told once.
 type feedReader struct {
 	client  *Client
 	feed    string
 	options stream
 	yield   func(Frame, error) bool
 	cursors []string
+	frames  <-chan partFrame
+	stop    func() // Ends the parts that are open.
 }
 
 // A partFrame is a part's next frame, or its end.
@@ -67,72 +67,78 @@ func (r *feedReader) run(ctx context.Context, cursor string) (Frame, error) {
 		return Frame{}, errors.New("lantern: a feed does not take WithLast")
 	case cursor == FromNow:
 		r.cursors = make([]string, feedParts)
-		if _, err := r.findPlace(ctx); err != nil {
-			return Frame{}, err
-		}
 	case len(r.cursors) != feedParts || slices.Contains(r.cursors, FromNow):
 		return Frame{}, errorf(ErrBadCursor, "a feed's cursor is eight, with commas between")
+	}
+	defer func() { r.stop() }()
+	if cursor != FromNow {
+		r.open(ctx, r.cursors)
+	} else if err := r.findPlace(ctx); err != nil {
+		return Frame{}, err
 	}
 	if start := r.options.onStart; start != nil {
 		start(strings.Join(r.cursors, ","))
 	}
 	for {
-		if frame, err := r.read(ctx); err != errGap {
-			return frame, err
-		}
-		gap, err := r.findPlace(ctx)
-		if err == nil && gap.Kind == KindReset {
-			err = r.give(gap)
+		frame, err := r.next(ctx)
+		if err == nil {
+			err = r.give(frame)
 		}
 		if err != nil {
-			return gap, err
+			return frame, err
 		}
 	}
 }
 
-// findPlace returns a reset if any part's cursor has had to move.
-func (r *feedReader) findPlace(ctx context.Context) (gap Frame, _ error) {
-	frames, stop := r.open(ctx)
-	defer stop()
-	for found := map[int]bool{}; len(found) < feedParts; {
-		next := <-frames
+// findPlace moves the cursors to the parts' heads, and leaves the parts open there.
+func (r *feedReader) findPlace(ctx context.Context) error {
+	heads := make([]string, feedParts)
+	for r.open(ctx, heads); slices.Contains(heads, FromNow); {
+		next := <-r.frames
 		if next.err != nil {
-			return Frame{}, next.err
+			return next.err
 		}
-		if !found[next.part] {
-			found[next.part], r.cursors[next.part] = true, next.frame.Cursor
-			if next.frame.Kind == KindReset {
-				gap = next.frame
-			}
-		}
+		heads[next.part] = next.frame.Cursor
 	}
-	gap.Topic, gap.Seq, gap.Cursor = r.feed, 0, strings.Join(r.cursors, ",")
-	return gap, nil
+	for part, head := range heads {
+		r.cursors[part] = later(head, r.cursors[part])
+	}
+	if !slices.Equal(r.cursors, heads) {
+		r.open(ctx, r.cursors)
+	}
+	return nil
 }
 
-// read always ends with an error. The frame is the one that goes with it.
-func (r *feedReader) read(ctx context.Context) (Frame, error) {
-	frames, stop := r.open(ctx)
-	defer stop()
+// A replica that is behind must not lead a part back over events that have been delivered.
+func later(found, held string) string {
+	epoch, seq, _ := strings.Cut(found, "-")
+	heldEpoch, heldSeq, _ := strings.Cut(held, "-")
+	if heldEpoch == epoch && cmp.Or(len(heldSeq)-len(seq), strings.Compare(heldSeq, seq)) > 0 {
+		return held
+	}
+	return found
+}
+
+// next waits for an event, a topic's reset or the feed's.
+func (r *feedReader) next(ctx context.Context) (Frame, error) {
 	for {
-		next := <-frames
-		if next.err == nil {
-			next.err = r.client.subscriber.ended(ctx)
+		next := <-r.frames
+		if err := cmp.Or(next.err, r.client.subscriber.ended(ctx)); err != nil {
+			return Frame{}, err
 		}
-		switch {
-		case next.err != nil:
-			return Frame{}, next.err
-		case next.frame.Kind == KindReset:
-			return Frame{}, errGap
-		case next.frame.Kind == KindEvent:
-			r.cursors[next.part] = next.frame.Cursor
-			frame, err := unwrap(next.frame.Data, strings.Join(r.cursors, ","))
-			if err == nil {
-				err = r.give(frame)
+		switch frame := next.frame; frame.Kind {
+		case KindEvent:
+			r.cursors[next.part] = frame.Cursor
+			return unwrap(frame.Data, strings.Join(r.cursors, ","))
+		case KindReset:
+			if frame.Reason == "unknown_cursor" {
+				clear(r.cursors)
 			}
-			if err != nil {
-				return frame, err
+			if err := r.findPlace(ctx); err != nil {
+				return Frame{}, err
 			}
+			frame.Topic, frame.Seq, frame.Cursor = r.feed, 0, strings.Join(r.cursors, ",")
+			return frame, nil
 		}
 	}
 }
@@ -147,12 +153,13 @@ func (r *feedReader) give(frame Frame) error {
 	return nil
 }
 
-// open subscribes to every part. Each one's first frame is its start or a reset.
-func (r *feedReader) open(ctx context.Context) (_ <-chan partFrame, stop func()) {
+// open subscribes to every part anew. Each one's first frame is its start or a reset.
+func (r *feedReader) open(ctx context.Context, cursors []string) {
+	r.stop()
 	frames, stopped := make(chan partFrame, 64), make(chan struct{})
 	ctx, cancel := context.WithCancel(ctx)
 	var parts sync.WaitGroup
-	for part, cursor := range r.cursors {
+	for part, cursor := range cursors {
 		s := newStream(request{Type: "subscribe", Topic: r.feed + "/" + strconv.Itoa(part), Cursor: cursor}, &eventChecker{})
 		s.yieldsResets, s.yieldsStarts = true, true
 		parts.Add(1)
@@ -168,7 +175,7 @@ func (r *feedReader) open(ctx context.Context) (_ <-chan partFrame, stop func())
 			})
 		}()
 	}
-	return frames, func() { close(stopped); cancel(); parts.Wait() }
+	r.frames, r.stop = frames, func() { close(stopped); cancel(); parts.Wait() }
 }
 
 func unwrap(shown json.RawMessage, cursor string) (Frame, error) {

@@ -10,6 +10,7 @@ import { range } from '../typescript/test/fakes.ts';
 import { docsExample, end, ROOT, until } from './cluster.ts';
 import { turnFeed } from './feeds.ts';
 import { Rig } from './outbox-rig.ts';
+import { render } from './react.ts';
 
 const PAGE = 'guides/change-log.md';
 let rig: Rig;
@@ -22,9 +23,9 @@ before(async () => {
 after(() => rig.stop());
 
 /** A project with a feed, and a warehouse for it. */
-async function project(t: TestContext, name: string) {
+async function project(t: TestContext, name: string, feed = `lisbon/${name}/*`) {
   const { cluster, postgres } = rig;
-  const [feed, url] = [`lisbon/${name}/*`, postgres.url.replace(/postgres$/, name)];
+  const url = postgres.url.replace(/postgres$/, name);
   await postgres.pool.query(`create database ${name}`);
   const warehouse = postgres.connect(url);
   t.after(() => warehouse.end());
@@ -42,7 +43,7 @@ async function project(t: TestContext, name: string) {
     await keepInStep(lantern, '${feed}', ...clients);`;
   const rows = async (pool: typeof warehouse, sql: string) => (await pool.query(sql)).rows;
   const boardsIn = (table: string) =>
-    `select topic, seq, cards from ${table} where topic like 'lisbon/${name}/%' order by 1`;
+    `select topic, seq, cards::text from ${table} where topic like '${feed.replace('*', '%')}' order by 1`;
   return {
     topics: (from: number, count: number) => range(count).map((n) => `lisbon/${name}/${from + n}`),
     startSink(): ChildProcess {
@@ -154,4 +155,60 @@ test('the edits that wait beside a bad one, or a change with no event, follow th
 
   await inStep();
   await requireLogged(loggedCards, cards);
+});
+
+test("a home's sink and an overview follow changes that only a generation tells of", async (t) => {
+  const { topics, startSink, started, inStep } = await project(t, 'initech', 'lisbon/*');
+  const [feed, { pool }] = ['lisbon/initech/*', rig.postgres];
+  const relay = rig.startRelay(t);
+  await rig.heartbeat();
+  await turnFeed(rig.cluster.addresses('lisbon'), feed, true, rig.cluster.token(3_600));
+  startSink();
+  await started();
+  const { shows } = await render(
+    t,
+    rig.cluster,
+    `import { useFeed, useLantern } from 'lantern-client/react';
+    function App() {
+      const lantern = useLantern({ addresses, user: 'ann', token: '${rig.cluster.token(3_600, [feed, 'lisbon/_outbox/*'], 'ann')}' });
+      const { overview, status } = useFeed(lantern, '${feed}', {
+        load: () => get('/project'),
+        apply: (loaded, { topic, seq }) =>
+          loaded.seqs?.[topic] >= seq ? loaded : { ...loaded, seqs: { ...loaded.seqs, [topic]: seq } },
+        generationOf: (loaded) => loaded.generation,
+      });
+      return <p>{status + ' with ' + Object.keys(overview?.seqs ?? {}).length}</p>;
+    }`,
+    {
+      async '/project'() {
+        const sql = `select json_object_agg(topic, seq) filter (where topic is not null) as seqs,
+            min(lantern_generation($1, pg_typeof(boards))) as generation
+          from (select) one left join boards on starts_with(topic, rtrim($1, '*'))`;
+        return (await pool.query(sql, [feed])).rows[0];
+      },
+    },
+  );
+  await editor().edit(topics(0, 3));
+  await shows('live with 3');
+  await inStep();
+
+  await pool.query(
+    `begin; alter table boards disable trigger user;
+     delete from boards where topic = '${topics(0, 1)}';
+     update boards set cards = '{"owner": 1234567890123456789}' where topic = '${topics(1, 1)}';
+     alter table boards enable trigger user; commit`,
+  );
+  await shows('live with 2');
+  await inStep();
+
+  await pool.query(
+    `with board as (
+       update boards set seq = seq + 1, cards = cards || '{"ticket": 9007199254740993}'
+       where topic = $1 returning topic, seq)
+     insert into outbox select topic, seq, '{"card": "ticket", "column": 9007199254740993}' from board`,
+    topics(2, 1),
+  );
+  await inStep();
+  await end(relay, 'SIGKILL');
+  await shows('lagging with 2');
 });

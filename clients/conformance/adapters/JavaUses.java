@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import lantern.client.FeedEvent;
+import lantern.client.FeedListener;
 import lantern.client.NoValue;
 import lantern.client.Publisher;
 import lantern.client.Receipt;
@@ -33,6 +35,7 @@ final class JavaUses {
       case "publish-trusting" -> publishTrusting(args[2], args[1]);
       case "wait-in-listener" -> System.out.println(failureOfWaiting(args[1]));
       case "wait-for-all-in-listener" -> System.out.println(seqsAfterWaitingForAll(args[1]));
+      case "wait-for-a-feed-in-listener" -> System.out.println(callsAfterWaitingForAFeed(args[1]));
       case "return-before-the-scout" -> System.out.println(placeAfterALateScout(args[1]));
       case "publish-past-a-full-pool" -> System.out.println(seqPastARefusedTask(args[1]));
       case "publish-beside-pinned-callbacks" -> System.out.println(seqBesidePinnedCallbacks(args[1], false));
@@ -78,6 +81,31 @@ final class JavaUses {
         for (var topic : topics) publisher.publish(topic, "1").join();
       });
       return seqs.take() + " " + seqs.take();
+    }
+  }
+
+  private static String callsAfterWaitingForAFeed(String address) throws Exception {
+    CompletableFuture.delayedExecutor(60, TimeUnit.SECONDS).execute(() -> System.exit(1));
+    var calls = new LinkedBlockingQueue<String>();
+    var listener =
+        new FeedListener() {
+          @Override
+          public void onStart(String cursor) {
+            calls.add(cursor);
+          }
+
+          @Override
+          public void onEvent(FeedEvent event) {
+            calls.add(event.topic());
+          }
+        };
+    try (var subscriber = TopicSubscriber.to(address).build();
+        var publisher = Publisher.to(address).build()) {
+      subscriber.subscribe(TOPIC, "0", _ -> {
+        CompletableFuture.allOf(subscriber.feed("lisbon/acme/*", null, listener).started()).join();
+        publisher.publish(TOPIC + 2, "1").join();
+      });
+      return calls.take() + " " + calls.take();
     }
   }
 

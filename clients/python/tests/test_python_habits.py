@@ -27,11 +27,11 @@ SECRET = "s" * 32
 
 
 @asynccontextmanager
-async def replica(event_bytes=1000, **options):
+async def replica(event_bytes=1000, answer=None, **options):
     """Serves `a/N` with N events, and refuses every token. Gives a client and a log."""
     requests = asyncio.Queue()
 
-    async def answer(socket, request):
+    async def answer_as_usual(socket, request):
         topic = request.get("topic")
         if request["type"] == "auth":
             await socket.close(4401, "the token has expired")
@@ -49,7 +49,7 @@ async def replica(event_bytes=1000, **options):
     async def handle(socket):
         with suppress(ConnectionClosed):
             async for text in socket:
-                await answer(socket, json.loads(text))
+                await (answer or answer_as_usual)(socket, json.loads(text))
 
     async with asyncio.timeout(120), serve(handle, "127.0.0.1", 0) as server:
         url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
@@ -190,3 +190,23 @@ async def test_a_backlog_that_deflates_well_is_inflated_only_as_it_is_taken():
         finally:
             tracemalloc.stop()
     assert most_bytes < 8_000_000
+
+
+@in_loop
+async def test_a_feed_gets_past_a_gap_though_every_wait_for_it_is_cancelled():
+    async def answer(socket, request):
+        place = {"topic": request.get("topic"), "epoch": "e", "seq": 1, "head": 1}
+        kind = {"subscribe": "subscribed", "unsubscribe": "unsubscribed"}.get(request["type"])
+        if request.get("cursor") == "old-1":
+            await socket.send(json.dumps({"type": "reset", "reason": "expired", **place}))
+        elif kind:
+            await socket.send(json.dumps({"type": kind, **place}))
+
+    async with replica(answer=answer) as (lantern, _):
+        feed, item = lantern.feed("a/*", cursor=",".join(["old-1"] * 8), resets=True), None
+        while not item:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0):
+                    item = await anext(feed)
+            await asyncio.sleep(0.001)
+    assert (item.topic, item.cursor) == ("a/*", ",".join(["e-1"] * 8))

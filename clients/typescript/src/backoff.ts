@@ -17,3 +17,6 @@ export function redialMs(failures: number, addresses: number): number {
 
 /** Whatever has worked for this long is forgiven its earlier failures. */
 export const STABLE_MS = 10_000;
+
+/** A database's trouble reaches all of its viewers at once, so they spread their loads over this. */
+export const CROWD_MS = 10_000;

@@ -1,12 +1,5 @@
 import { LanternError, notify } from './error.ts';
-import type {
-  LanternEvent,
-  Reset,
-  Subscribe,
-  SubscribeOptions,
-  Subscription,
-  TopicState,
-} from './subscription.ts';
+import type { LanternEvent, Reset, Subscribe, Subscription, TopicState } from './subscription.ts';
 
 /** `topic` and `seq` are the event's own, and `cursor` is the feed's. */
 export interface FeedEvent<T = unknown> extends LanternEvent<T> {
@@ -47,9 +40,16 @@ const WORST_FIRST: TopicState[] = [
   'live',
 ];
 
+const epochOf = (cursor: string) => cursor.split('-')[0];
+const seqOf = (cursor: string) => Number(cursor.split('-')[1]);
+
+/** A replica that is behind must not lead a part back over events that have been delivered. */
+const later = (found: string, held = found) =>
+  epochOf(held) === epochOf(found) && seqOf(held) > seqOf(found) ? held : found;
+
 /**
- * Reads a feed's eight parts as one. With no cursor, and after a gap, it first asks each part where
- * it stands, and delivers nothing. So a cursor is always whole, and a gap is told once.
+ * Reads a feed's eight parts as one. With no cursor, and after a gap, it reads each from its head,
+ * and delivers nothing until all have answered. So a cursor is always whole, and a gap is told once.
  */
 export class FeedReader implements Subscription {
   readonly #options: FeedOptions;
@@ -76,8 +76,7 @@ export class FeedReader implements Subscription {
     this.#options = options;
     this.#subscribe = subscribe;
     this.#report = report;
-    if (this.#cursors) this.#read(this.#cursors);
-    else this.#findPlace();
+    this.#open(this.#cursors);
   }
 
   get cursor(): string | undefined {
@@ -89,58 +88,38 @@ export class FeedReader implements Subscription {
     for (const part of this.#parts) part.close();
   }
 
-  #findPlace(): void {
-    const found = new Map<number, string>();
-    let gap: Reset | undefined;
-    const note = (part: number, cursor: string) => {
-      if (found.has(part)) return;
-      found.set(part, cursor);
-      if (found.size < PARTS.length) return;
-      const isStart = !this.#cursors;
-      this.#read(PARTS.map((one) => found.get(one) as string));
-      const place = this.cursor as string;
-      if (gap) notify(this.#options.onReset, { ...gap, topic: this.topic, seq: 0, cursor: place });
-      else if (isStart) notify(this.#options.onStart, place);
-    };
-    this.#open('catching_up', (part) => {
-      const holds = ({ cursor }: { cursor: string }) => note(part, this.#cursors?.[part] ?? cursor);
-      const onReset = (reset: Reset) => {
-        if (!found.has(part)) gap = reset;
-        note(part, reset.cursor);
-      };
-      return { onEvent: holds, onCaughtUp: holds, onReset };
-    });
-  }
-
-  #read(cursors: string[]): void {
-    this.#cursors = cursors;
-    this.#open('live', (part) => ({
-      onEvent: (event) => {
-        cursors[part] = event.cursor;
-        const cursor = cursors.join();
-        const { topic, seq, time, reset, data } = event.data as Shown;
-        if (reset) return this.#options.onReset({ topic, seq, cursor, reason: 'requested' });
-        // No string can hold that text, and the data is the last member.
-        const json = event.json.slice(event.json.indexOf(DATA) + DATA.length, -1);
-        this.#options.onEvent({ topic, seq, cursor, time, data, json });
-      },
-      onReset: () => {
-        this.#findPlace();
-        this.#enter('catching_up');
-      },
-    }));
-  }
-
-  #open(best: TopicState, optionsOf: (part: number) => SubscribeOptions): void {
+  #open(from: string[] | undefined, gap?: Reset): void {
     for (const part of this.#parts) part.close();
     const states = PARTS.map((): TopicState => (this.#parts[0] ? 'catching_up' : 'connecting'));
-    this.#parts = PARTS.map((part) =>
+    let found = from ? undefined : new Map<number, string>();
+    const showState = () => {
+      const best = found ? 'catching_up' : 'live';
+      if (parts !== this.#parts) return;
+      this.#enter(WORST_FIRST.find((one) => one === best || states.includes(one)) ?? best);
+    };
+    const note = (part: number, { cursor }: { cursor: string }) => {
+      const heads = found?.set(part, cursor);
+      if (heads?.size !== PARTS.length) return;
+      found = undefined;
+      this.#begin(
+        PARTS.map((one) => heads.get(one) as string),
+        gap,
+      );
+      showState();
+    };
+    const parts = PARTS.map((part) =>
       this.#subscribe(`${this.topic}/${part}`, {
-        ...optionsOf(part),
-        cursor: this.#cursors?.[part],
+        cursor: from?.[part],
+        onCaughtUp: (position) => note(part, position),
+        onEvent: (event) => (found ? note(part, event) : this.#deliver(part, event)),
+        onReset: (reset) => {
+          if (found) return note(part, reset);
+          this.#open(undefined, reset);
+          this.#enter('catching_up');
+        },
         onState: (state) => {
           states[part] = state;
-          this.#enter(WORST_FIRST.find((one) => one === best || states.includes(one)) ?? best);
+          showState();
         },
         onError: (error) => {
           if (this.#isClosed) return;
@@ -149,6 +128,29 @@ export class FeedReader implements Subscription {
         },
       }),
     );
+    this.#parts = parts;
+  }
+
+  #begin(heads: string[], gap: Reset | undefined): void {
+    const held = gap?.reason === 'unknown_cursor' ? undefined : this.#cursors;
+    this.#cursors = heads.map((head, part) => later(head, held?.[part]));
+    const cursor = this.#cursors.join();
+    if (cursor !== heads.join()) this.#open(this.#cursors);
+    if (gap) notify(this.#options.onReset, { ...gap, topic: this.topic, seq: 0, cursor });
+    else notify(this.#options.onStart, cursor);
+  }
+
+  #deliver(part: number, event: LanternEvent): void {
+    const cursors = this.#cursors as string[];
+    cursors[part] = event.cursor;
+    const cursor = cursors.join();
+    const { topic, seq, time, reset, data } = event.data as Shown;
+    if (reset) this.#options.onReset({ topic, seq, cursor, reason: 'requested' });
+    else {
+      // No string can hold that text, and the data is the last member.
+      const json = event.json.slice(event.json.indexOf(DATA) + DATA.length, -1);
+      this.#options.onEvent({ topic, seq, cursor, time, data, json });
+    }
   }
 
   #enter(state: TopicState): void {

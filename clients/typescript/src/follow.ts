@@ -1,4 +1,4 @@
-import { backoffMs, reconnectMs, STABLE_MS } from './backoff.ts';
+import { backoffMs, CROWD_MS, reconnectMs, STABLE_MS } from './backoff.ts';
 import { Checksums } from './checksum.ts';
 import { type Moment, now, steadyMs } from './clock.ts';
 import type { Connection } from './connection.ts';
@@ -7,7 +7,8 @@ import { Delivery } from './delivery.ts';
 import { LanternError, notify } from './error.ts';
 import { type Generation, Heartbeats } from './heartbeat.ts';
 import { Landmark } from './landmark.ts';
-import { type Checked, checkTopic, type Loaded, Loader } from './snapshot.ts';
+import { Looks } from './looks.ts';
+import { type Checked, checkTopic, type Loaded, Loader, noSnapshot } from './snapshot.ts';
 import type {
   LanternEvent,
   Position,
@@ -63,20 +64,25 @@ export interface FollowerHost {
   /** When any of the client's boards last saw a new epoch begin, on the steady clock. */
   newEpochAtMs: number;
   report(error: LanternError): void;
-  forget(follower: Follower): void;
+  /** Tells it of each new token or replica, and of the client's end, until it is forgotten. */
+  keep(follower: Kept): void;
+  forget(follower: Kept): void;
 }
+
+export interface Kept {
+  retry?(): void;
+  end(): void;
+}
+
+/** The client's method that gives a topic's host. It is no part of the API. */
+export const HOST_OF = Symbol.for('lantern.hostOf');
 
 /** How long a blank page waits for Lantern before it shows a snapshot that nothing follows. */
 const PREVIEW_AFTER_MS = 1_000;
-/** A database's trouble reaches all of its viewers at once, so they spread their loads over this. */
-const CROWD_MS = 10_000;
 /** A backend may store an event's number a moment after the event has gone out. */
 const RECHECK_AFTER_MS = 1_000;
 /** A load takes events that are in doubt off the page, so a standby is given time to get them. */
 const RECHECK_NEW_BOARD_AFTER_MS = 5_000;
-/** How old a snapshot that nothing vouches for gets before it is loaded again: at first, and in the end. */
-const FIRST_LOOK_MS = 30_000;
-const RAREST_LOOK_MS = 480_000;
 /** How long after a new epoch a cache may still serve snapshots of the old one. */
 const CACHE_MS = 3_600_000;
 const LONGEST_REFUSED_MS = 60_000;
@@ -84,9 +90,6 @@ const LONGEST_REFUSED_MS = 60_000;
 const MAX_MOVES = 3;
 
 const epochOf = ({ cursor }: Position) => cursor.replace(/-\d+$/, '');
-
-const noSnapshot = (topic: string, cause: unknown) =>
-  new LanternError('no_snapshot', `${topic}: load failed: ${cause}`);
 
 const startOf = (topic: string): Position => ({ topic, seq: 0, cursor: '0' });
 
@@ -113,13 +116,12 @@ export class Follower {
   readonly #loader: Loader;
   readonly #checksums: Checksums;
   readonly #cutOffLooks = new CutOffLooks((signal) => this.#lookWhileCutOff(signal));
+  readonly #looks = new Looks(() => this.#startOver(0));
   #subscription: Subscription | undefined;
   #delivery: Delivery | undefined;
   #heartbeats: Heartbeats | undefined;
   #landmark: Landmark | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
-  #lookTimer: ReturnType<typeof setTimeout> | undefined;
-  #lookAfterMs = FIRST_LOOK_MS;
   /** Counts the steps that were left, so that what one of them was waiting for is ignored. */
   #step = 0;
   #state: TopicState = 'connecting';
@@ -151,6 +153,7 @@ export class Follower {
     });
     this.#loader = new Loader((latest, signal) => options.load(latest, signal), this.#surface);
     this.#findLatest();
+    host.keep(this);
   }
 
   close(): void {
@@ -296,7 +299,7 @@ export class Follower {
       onError: this.#refused,
     });
     if (snapshot.isBare && seq > 0 && steadyMs() - this.#host.newEpochAtMs < CACHE_MS) {
-      this.#lookAgain(this.#lookAfterMs);
+      this.#looks.later();
     }
     if (!generation) return;
     this.#heartbeats = new Heartbeats(this.#topic, generation, askedAt, this.#host, {
@@ -306,9 +309,7 @@ export class Follower {
         if (newGeneration) this.#reset({ ...latest, reason: 'new_generation' }, waitMs);
         else this.#startOver(waitMs);
       },
-      quiet: () => {
-        if (steadyMs() - this.#loadedAtMs >= this.#lookAfterMs) this.#lookAgain(0);
-      },
+      quiet: () => this.#looks.ifOld(this.#loadedAtMs),
       refused: this.#refused,
     });
   }
@@ -316,16 +317,7 @@ export class Follower {
   #noteEpoch(position: Position): void {
     if (this.cursor === undefined || this.cursor.startsWith(`${epochOf(position)}-`)) return;
     this.#host.newEpochAtMs = steadyMs();
-    this.#lookAfterMs = FIRST_LOOK_MS;
-  }
-
-  /** Only a later snapshot can show that this one was stale, or that its database has been left. */
-  #lookAgain(soonestMs: number): void {
-    const look = () => {
-      this.#lookAfterMs = Math.min(4 * this.#lookAfterMs, RAREST_LOOK_MS);
-      this.#startOver(0);
-    };
-    this.#lookTimer ??= setTimeout(look, soonestMs + (Math.random() * this.#lookAfterMs) / 3);
+    this.#looks.hurry();
   }
 
   /** Takes each state of the topic's own subscription, whatever the page is told. */
@@ -467,8 +459,7 @@ export class Follower {
     this.#loadedAtMs = Number.POSITIVE_INFINITY;
     this.#isRefused = false;
     clearTimeout(this.#timer);
-    clearTimeout(this.#lookTimer);
-    this.#lookTimer = undefined;
+    this.#looks.stop();
     this.#subscription?.close();
     this.#cutOffLooks.note('closed');
     this.#delivery?.close();

@@ -4,7 +4,7 @@ import { Channel, type Host } from './channel.ts';
 import { Connection, type ConnectionOptions, type ConnectionState } from './connection.ts';
 import { LanternError, notify, refusalOf } from './error.ts';
 import { type FeedOptions, FeedReader } from './feed.ts';
-import { Follower, type FollowerHost, type FollowOptions } from './follow.ts';
+import { Follower, type FollowerHost, type FollowOptions, HOST_OF, type Kept } from './follow.ts';
 import type { Frame, HomeState } from './frames.ts';
 import { type JoinOptions, type Membership, Rooms } from './presence.ts';
 import { type SubscribeOptions, Subscriber, type Subscription } from './subscription.ts';
@@ -51,7 +51,7 @@ export class Lantern {
   #first: Lantern = this;
   /** For the `homes` that have been used. */
   readonly #abroad = new Map<string, Lantern>();
-  readonly #followers = new Set<Follower>();
+  readonly #followers = new Set<Kept>();
   /** What the replica last said of each home. */
   readonly #homes = new Map<string, Status>();
   /** Homes with no topic left. The replica says nothing more of those until they have one again. */
@@ -99,6 +99,7 @@ export class Lantern {
       quietSince: (topic) => this.#channels.get(topic)?.quietSince,
       reading: (topic) => this.#channels.get(topic),
       newEpochAtMs: Number.NEGATIVE_INFINITY,
+      keep: (follower) => this.#followers.add(follower),
       forget: (follower) => this.#followers.delete(follower),
       report: this.#report,
     };
@@ -154,11 +155,12 @@ export class Lantern {
   follow<T = unknown>(topic: string, options: FollowOptions<T>): Subscription {
     this.#check(topic);
     if (!options.onEvent || !options.load) throw new TypeError('follow needs load and onEvent');
-    const client = this.#clientOf(topic);
-    const follower = new Follower(topic, options, client.#followerHost);
-    client.#followers.add(follower);
+    const follower = new Follower(topic, options, this[HOST_OF](topic));
     return handle(topic, follower, () => follower.close());
   }
+
+  /** @internal */
+  readonly [HOST_OF] = (topic: string): FollowerHost => this.#clientOf(topic).#followerHost;
 
   /** Enters a topic's roster, until you leave or close. It joins again after each reconnect. */
   join<State = unknown, Info = unknown>(
@@ -200,8 +202,11 @@ export class Lantern {
   }
 
   #holds(home: string): boolean {
-    for (const topics of [this.#channels, this.#watches, this.#leaving, this.#rooms.byTopic]) {
+    for (const topics of [this.#channels, this.#leaving, this.#rooms.byTopic]) {
       for (const topic of topics.keys()) if (homeOf(topic) === home) return true;
+    }
+    for (const [topic, watch] of this.#watches) {
+      if (homeOf(topic) === home && !watch.isPaused) return true;
     }
     return false;
   }
@@ -337,7 +342,17 @@ export class Lantern {
   #ended(topic: string): void {
     const home = homeOf(topic);
     if (this.#holds(home)) return;
-    if (this.#homes.has(home)) this.#unwatched.add(home);
+    const said = this.#homes.get(home);
+    if (said) this.#unwatched.add(home);
+    // Paused watches still show the home, and nothing will say how old they get.
+    if (said && [...this.#watches.keys()].some((paused) => homeOf(paused) === home)) {
+      this.#homes.set(home, {
+        home,
+        state: said.state === 'live' ? 'lagging' : said.state,
+        lagMs: null,
+      });
+      this.#tell(home);
+    }
     if (this.#second) this.#second.#tell(home);
   }
 
@@ -368,7 +383,7 @@ export class Lantern {
   #retryRefused(): void {
     for (const room of this.#rooms.byTopic.values()) room.retry();
     for (const watch of this.#watches.values()) watch.retry();
-    for (const follower of this.#followers) follower.retry();
+    for (const follower of this.#followers) follower.retry?.();
   }
 
   readonly #report = (error: LanternError): void => {

@@ -1,3 +1,4 @@
+import { LanternError } from './error.ts';
 import { type Generation, parseGeneration } from './heartbeat.ts';
 import type { Position } from './subscription.ts';
 import type { Surface } from './surface.ts';
@@ -31,6 +32,9 @@ export interface Checked {
 
 const FIRST_TIMEOUT_MS = 10_000;
 const LONGEST_TIMEOUT_MS = 160_000;
+
+export const noSnapshot = (topic: string, cause: unknown) =>
+  new LanternError('no_snapshot', `${topic}: load failed: ${cause}`);
 
 /** Calls the application's `load`, after its earlier calls and handlers, and checks the result. */
 export class Loader {

@@ -68,7 +68,7 @@ export class Watch {
   remove(watcher: Watcher): void {
     if (!this.#watchers.delete(watcher)) return;
     if (this.#watchers.size > 0) {
-      if (this.#isPaused()) this.pauseOrResume();
+      if (this.isPaused) this.pauseOrResume();
     } else {
       this.#leave();
       this.#host.forget(this.#topic);
@@ -76,7 +76,7 @@ export class Watch {
   }
 
   pauseOrResume(): void {
-    if (this.#isPaused() && this.#phase === 'asked') this.#leave();
+    if (this.isPaused && this.#phase === 'asked') this.#leave();
     else if (this.#phase === 'idle') this.#ask();
     queueMicrotask(() => this.settle());
   }
@@ -151,13 +151,13 @@ export class Watch {
     return Math.min(...[...this.#watchers].map(({ options }) => options.everyMs ?? 0));
   }
 
-  #isPaused(): boolean {
+  get isPaused(): boolean {
     const pauses = ({ options }: Watcher) => options.pauseWhenHidden;
     return Boolean(globalThis.document?.hidden) && [...this.#watchers].every(pauses);
   }
 
   #ask(): void {
-    if (!this.#host.connection.isOpen || this.#isPaused()) return;
+    if (!this.#host.connection.isOpen || this.isPaused) return;
     this.#phase = 'asked';
     this.#everyMs = this.#quickestMs();
     this.#host.connection.send({

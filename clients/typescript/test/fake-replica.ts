@@ -82,6 +82,10 @@ class FakeReplica {
     return topic;
   }
 
+  isRead(topic: string): boolean {
+    return this.#readers(topic).length > 0;
+  }
+
   publish(topic: string, data?: unknown): void {
     const seq = ++this.topic(topic).head;
     this.topic(topic).data[seq] = data;

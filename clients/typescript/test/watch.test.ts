@@ -234,6 +234,26 @@ test('a hidden tab pauses a watch only if all its watchers agree, and is not liv
   deepEqual(shown, ['catching_up', 1, 'live', 'catching_up', 9, 'live']);
 });
 
+test('a home with only paused watches is not live until the replica says so again', async (t) => {
+  const page = fakePage(t);
+  const [homes, states]: [string[], string[]] = [[], []];
+  const { lantern, accepted, pass } = scene(t, { onStatus: ({ state }) => homes.push(state) });
+  const onState = (state: string) => states.push(state);
+  lantern.watch(TOPIC, { pauseWhenHidden: true, onValue() {}, onNoValue() {}, onState });
+  const socket = await accepted();
+  const setHidden = (hidden: boolean) => {
+    Object.assign(page, { hidden }).dispatchEvent(new Event('visibilitychange'));
+    return pass();
+  };
+  socket.say(watching(1), value(1), LIVE);
+  await setHidden(true);
+  socket.say(UNSUBSCRIBED);
+  await setHidden(false);
+  socket.say(watching(1), { ...LIVE, state: 'cut_off' });
+  deepEqual(states, ['catching_up', 'live', 'catching_up', 'cut_off']);
+  deepEqual(homes, ['live', 'lagging', 'cut_off']);
+});
+
 const table = (open: number) =>
   `{"big":9007199254740993,"name":"é 李 🏮 \\"q\\"","rest":"${'row '.repeat(30)}","open":${open}}`;
 const whole = (seq: number) =>

@@ -30,6 +30,9 @@ class FeedSubscription(Generic[T_co]):
         self._wants_resets = resets
         self._parts: deque[tuple[int, Stream]] = deque()
         """They take turns."""
+        self._is_placed = self._cursors is not None
+        """If not, the parts are read from their heads, and some have yet to answer."""
+        self._gap: Reset | None = None
         self._changed = asyncio.Event()
         self._error: LanternError | None = None
         self._is_entered = self._is_closed = False
@@ -46,8 +49,16 @@ class FeedSubscription(Generic[T_co]):
 
     async def __aenter__(self) -> Self:
         self._is_entered = True
-        if self._cursors is None:
-            await self._find_place()
+        try:
+            if not self._parts and not self._is_closed:
+                self._open()
+            while self._cursors is None and not self._is_closed:
+                await self._find_place()
+        except BaseException:
+            self.close()
+            raise
+        if self._error:
+            raise self._error
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -67,9 +78,12 @@ class FeedSubscription(Generic[T_co]):
         raise StopAsyncIteration
 
     async def _next(self) -> T_co | None:
+        """All its state is in the feed, so a wait that is cancelled loses nothing."""
         while not self._is_closed:
+            if not self._parts:
+                self._open()
             before = self._cursors and self._cursors.copy()
-            item = await self._take() if before else await self._find_place()
+            item = await (self._take() if self._is_placed else self._find_place())
             if isinstance(item, Reset) and not self._wants_resets:
                 self._cursors = before
                 self._fail(ResetError(item))
@@ -80,17 +94,17 @@ class FeedSubscription(Generic[T_co]):
         return None
 
     async def _take(self) -> FeedEvent | Reset | None:
-        """Gives nothing if it had to wait."""
-        if not self._parts:
-            self._open()
+        """Gives nothing if it had to wait, or has met a gap."""
         for _ in range(PARTS):
             part, stream = self._parts[0]
             self._parts.rotate(-1)
             if stream.items and isinstance(stream.items[0], Event):
                 return self._unwrap(part, cast(Event, stream.take()))
             if stream.items:
-                return await self._find_place()
-        await self._wait([stream for _, stream in self._parts])
+                self._gap, self._is_placed = cast(Reset, stream.take()), False
+                self._open()
+                return None
+        await self._wait()
         return None
 
     def _unwrap(self, part: int, event: Event) -> FeedEvent | Reset:
@@ -104,31 +118,23 @@ class FeedSubscription(Generic[T_co]):
         return FeedEvent(*place, shown["data"], text, datetime.fromisoformat(shown["time"]))
 
     async def _find_place(self) -> Reset | None:
-        """Asks each part where it stands, so that a cursor is whole, and a gap is told once."""
-        self._open()
-        waiting, found, gap = dict(self._parts), {}, None
-        try:
-            while waiting and not self._is_closed:
-                await self._wait(list(waiting.values()))
-                for part in [part for part, stream in waiting.items() if stream.is_answered]:
-                    stream = waiting.pop(part)
-                    found[part] = cast(str, stream.start)
-                    if stream.items and isinstance(stream.items[0], Reset):
-                        gap, found[part] = stream.items[0], stream.items[0].cursor
-                    stream.end()
-        finally:
-            self._leave()
-        if self._error:
-            raise self._error
-        if self._is_closed:
+        """Takes the heads once all have answered, so a cursor is whole, and a gap is told once."""
+        if not all(stream.is_answered for _, stream in self._parts):
+            await self._wait()
             return None
-        self._cursors = [found[part] for part in range(PARTS)]
+        heads = [cast(str, stream.start or stream.cursor) for _, stream in self._parts]
+        gap, held = self._gap, self._cursors
+        trusts_held = held and gap and gap.reason != "unknown_cursor"
+        self._cursors = list(map(_later, heads, held or [])) if trusts_held else heads
+        self._gap, self._is_placed = None, True
+        if self._cursors != heads:
+            self._open()
         return gap and replace(gap, topic=self._feed, seq=0, cursor=",".join(self._cursors))
 
     def _open(self) -> None:
         self._leave()
         for part in range(PARTS):
-            cursor = self._cursors[part] if self._cursors else None
+            cursor = self._cursors[part] if self._cursors and self._is_placed else None
             stream = Stream(f"{self._feed}/{part}", cursor, {"type": "subscribe"})
             stream.changed = self._changed
             self._parts.append((part, stream))
@@ -138,9 +144,9 @@ class FeedSubscription(Generic[T_co]):
                 self._fail(error)
                 raise
 
-    async def _wait(self, streams: list[Stream]) -> None:
+    async def _wait(self) -> None:
         """Waits for a change, unless a part has been refused or the client closed."""
-        for stream in streams:
+        for _, stream in self._parts:
             if stream.is_ended:
                 return self._fail(stream.error)
         self._changed.clear()
@@ -153,3 +159,9 @@ class FeedSubscription(Generic[T_co]):
     def _leave(self) -> None:
         while self._parts:
             self._parts.pop()[1].end()
+
+
+def _later(found: str, held: str) -> str:
+    """A replica that is behind must not lead a part back over events that have been delivered."""
+    (epoch, _, seq), (held_epoch, _, held_seq) = found.partition("-"), held.partition("-")
+    return held if held_seq and held_epoch == epoch and int(held_seq) > int(seq) else found

@@ -13,8 +13,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a feed's eight parts as one. With no cursor, and after a gap, it first asks each part where
- * it stands, and delivers nothing. So a cursor is always whole, and a gap is told once.
+ * Reads a feed's eight parts as one. With no cursor, and after a gap, it reads each from its head,
+ * and delivers nothing until all have answered. So a cursor is always whole, and a gap is told
+ * once.
  */
 final class FeedReader implements TopicSubscription {
   private static final int PARTS = 8;
@@ -22,13 +23,20 @@ final class FeedReader implements TopicSubscription {
 
   /** One subscription to each part. Only the newest round's calls count. */
   private static final class Round {
-    final boolean findsPlace;
     final List<TopicSubscription> parts = new CopyOnWriteArrayList<>();
-    final Map<Integer, String> found = new HashMap<>();
-    @Nullable TopicReset gap;
+    final Map<Integer, String> heads = new HashMap<>();
+    final @Nullable TopicReset gap;
 
-    Round(boolean findsPlace) {
+    /** It began at the parts' heads, and the listener has yet to hear where those are. */
+    boolean findsPlace;
+
+    Round(boolean findsPlace, @Nullable TopicReset gap) {
       this.findsPlace = findsPlace;
+      this.gap = gap;
+    }
+
+    List<String> place() {
+      return IntStream.range(0, PARTS).mapToObj(heads::get).toList();
     }
   }
 
@@ -48,7 +56,7 @@ final class FeedReader implements TopicSubscription {
   /** It is then done once that call has returned, and its cursor has moved. */
   private boolean isClosedByListener;
 
-  private volatile Round round = new Round(false);
+  private volatile Round round = new Round(false, null);
 
   private FeedReader(
       TopicSubscriber subscriber, String feed, List<String> cursors, FeedListener listener) {
@@ -68,7 +76,7 @@ final class FeedReader implements TopicSubscription {
     var reader = new FeedReader(subscriber, feed, cursors, listener);
     try {
       synchronized (reader.calling) {
-        reader.open(cursor == null);
+        reader.open(new Round(cursor == null, null));
         if (reader.isClosedByListener) reader.done.complete(null);
       }
     } catch (SubscribeException refusal) {
@@ -92,8 +100,33 @@ final class FeedReader implements TopicSubscription {
 
   @Override
   public CompletableFuture<Void> started() {
+    if (Thread.currentThread() instanceof SocketThread && !started.isDone()) startWithParts(round);
     return new SocketFuture<>(
         started, () -> Thread.currentThread() instanceof SocketThread own ? own : null);
+  }
+
+  /** A listener may be about to hold up the parts' socket. Their scouts then find their places. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void startWithParts(Round first) {
+    var starts = first.parts.stream().map(TopicSubscription::started);
+    for (var start : starts.toList()) {
+      start.whenComplete(
+          (none, failure) -> {
+            if (failure != null) started.completeExceptionally(failure);
+            else if (!started.isDone()) takePlaceOf(first);
+          });
+    }
+  }
+
+  private void takePlaceOf(Round first) {
+    var places = first.parts.stream().map(TopicSubscription::cursor).toList();
+    if (places.size() < PARTS || places.contains(null)) return;
+    synchronized (calling) {
+      if (!cursors.isEmpty()) return;
+      for (int part = 0; part < PARTS; part++) first.heads.putIfAbsent(part, places.get(part));
+      cursors = first.place();
+    }
+    started.complete(null);
   }
 
   @Override
@@ -125,13 +158,12 @@ final class FeedReader implements TopicSubscription {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void open(boolean findsPlace) {
+  private void open(Round next) {
     var earlier = round;
-    var next = new Round(findsPlace);
     round = next;
     earlier.parts.forEach(TopicSubscription::close);
     for (int number = 0; number < PARTS && !ended.get(); number++) {
-      var cursor = cursors.isEmpty() ? null : cursors.get(number);
+      var cursor = next.findsPlace ? null : cursors.get(number);
       var part = subscriber.subscribe(feed + "/" + number, cursor, new Part(next, number));
       next.parts.add(part);
       // The subscriber may be closed, and the parts with it.
@@ -163,19 +195,30 @@ final class FeedReader implements TopicSubscription {
     cursors = next;
   }
 
-  private void notePlace(int part, String cursor, @Nullable TopicReset reset) throws Exception {
-    if (round.found.putIfAbsent(part, cursor) != null) return;
-    if (reset != null) round.gap = reset;
-    if (round.found.size() < PARTS) return;
-    var next = IntStream.range(0, PARTS).mapToObj(round.found::get).toList();
+  /** Tells the listener where the parts stand, or of the gap before that. */
+  private void begin(Round found) throws Exception {
+    found.findsPlace = false;
+    var heads = found.place();
+    var gap = found.gap;
+    var next = new ArrayList<>(heads);
+    if (gap != null && !gap.reason().equals("unknown_cursor")) {
+      for (int part = 0; part < PARTS; part++)
+        next.set(part, later(heads.get(part), cursors.get(part)));
+    }
     String place = String.join(",", next);
-    var gap = round.gap;
-    if (gap != null)
-      listener.onReset(new TopicReset(feed, 0, place, gap.reason(), gap.reloadAfter()));
-    else if (cursors.isEmpty()) listener.onStart(place);
+    if (gap == null) listener.onStart(place);
+    else listener.onReset(new TopicReset(feed, 0, place, gap.reason(), gap.reloadAfter()));
     cursors = next;
     started.complete(null);
-    open(false);
+    if (!next.equals(heads)) open(new Round(false, null));
+  }
+
+  /** A replica that is behind must not lead a part back over events that have been delivered. */
+  private static String later(String found, String held) {
+    int seqAt = found.indexOf('-') + 1;
+    if (!held.startsWith(found.substring(0, seqAt))) return found;
+    long heldSeq = Long.parseUnsignedLong(held.substring(seqAt));
+    return heldSeq > Long.parseLong(found.substring(seqAt)) ? held : found;
   }
 
   /** What it throws ends its part, and so the feed. */
@@ -190,19 +233,28 @@ final class FeedReader implements TopicSubscription {
 
     @Override
     public void onEvent(ReceivedEvent event) throws Exception {
-      if (own.findsPlace) onCaughtUp(event.cursor());
-      else ifNewest(() -> deliver(number, event));
+      reach(event.cursor(), () -> deliver(number, event));
     }
 
     @Override
     public void onCaughtUp(String cursor) throws Exception {
-      if (own.findsPlace)
-        ifNewest(() -> notePlace(number, cursors.isEmpty() ? cursor : cursors.get(number), null));
+      reach(cursor, () -> {});
     }
 
     @Override
     public void onReset(TopicReset reset) throws Exception {
-      ifNewest(own.findsPlace ? () -> notePlace(number, reset.cursor(), reset) : () -> open(true));
+      reach(reset.cursor(), () -> open(new Round(true, reset)));
+    }
+
+    /** Until every part has a place, a frame only moves its own. Scouts may have found them all. */
+    private void reach(String cursor, TopicReader.Call oncePlaced) throws Exception {
+      ifNewest(
+          () -> {
+            boolean isPlaced = !own.findsPlace || own.heads.size() == PARTS;
+            if (!isPlaced) own.heads.put(number, cursor);
+            if (own.findsPlace && own.heads.size() == PARTS) begin(own);
+            if (isPlaced && !ended.get()) oncePlaced.run();
+          });
     }
 
     @Override
