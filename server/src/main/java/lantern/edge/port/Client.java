@@ -12,14 +12,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
+import lantern.base.fairness.Holdings.Owner;
 import lantern.edge.port.limits.ClientHeap;
+import lantern.edge.port.limits.HeldInput;
 import lantern.edge.port.wire.ClientWire;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a connection's pipeline: a wire to answer on, one alarm, and a careful way to close.
  */
-abstract class Client extends ChannelInboundHandlerAdapter {
+abstract class Client extends ChannelInboundHandlerAdapter implements HeldInput.Holder {
   private static final long LINGER_SECONDS = 2;
 
   final Shard shard;
@@ -53,9 +55,6 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   /** About how much memory it holds with plain input that has not been dealt with. */
   abstract int inputBytes();
 
-  /** So much of that is counted as part of the socket, whether it is used or not. */
-  abstract int freeBytes();
-
   /** Lets go of that input now, and tells the client to come back later. */
   abstract void shedInput();
 
@@ -72,9 +71,9 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     project = token.grant().project().orElse(null);
   }
 
-  /** It has shown a valid token, or needs none. */
-  final boolean isKnown() {
-    return isKnown;
+  @Override
+  public final @Nullable Owner owner() {
+    return isKnown ? new Owner(user, project()) : null;
   }
 
   /**
@@ -148,12 +147,14 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     return project;
   }
 
-  final int heldBytes() {
+  @Override
+  public final int heldBytes() {
     return inputBytes() + wire.encryptedBytes();
   }
 
   /** Half a TLS record cannot be let go of while the connection lives. */
-  final void shed() {
+  @Override
+  public final void shed() {
     shedInput();
     if (wire.encryptedBytes() > 0) wire.channel().close();
   }

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import lantern.base.access.Grant;
 import lantern.base.cluster.Region;
 import lantern.base.fairness.Holdings.Owner;
+import lantern.base.identity.TokenId;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Feed;
 import lantern.base.topic.Freshness;
@@ -69,18 +70,19 @@ record Histories(
     }
   }
 
+  /** It keeps no grant, whose patterns no budget would count. */
   private record Asked(
       Topic topic,
       Start start,
       OptionalLong sinceMillis,
       int limit,
-      Grant grant,
+      TokenId token,
       Reader reader,
       long arrivedNanos,
       int tries) {
     Asked again() {
       return new Asked(
-          topic, start, sinceMillis, limit, grant, reader, System.nanoTime(), tries + 1);
+          topic, start, sinceMillis, limit, token, reader, System.nanoTime(), tries + 1);
     }
   }
 
@@ -125,7 +127,8 @@ record Histories(
       sinceMillis = OptionalLong.of(Timestamps.parseSince(since.orElse("0")));
     }
     fetch(
-        new Asked(topic, start, sinceMillis, limit(query), grant, reader, System.nanoTime(), 1),
+        new Asked(
+            topic, start, sinceMillis, limit(query), grant.id(), reader, System.nanoTime(), 1),
         exchange);
   }
 
@@ -133,7 +136,7 @@ record Histories(
     // Its client has left, so nothing would give back the room that it took.
     if (exchange.isOver()) return;
     Runnable again = () -> loop.execute(() -> fetch(asked, exchange));
-    if (!revoked.fetch(asked.grant, again)) return;
+    if (!revoked.fetch(asked.token, again)) return;
     if (!topics.fetchFor(asked.reader.user, asked.topic, again)) return;
     try {
       begin(asked, exchange);
@@ -145,7 +148,7 @@ record Histories(
   private void begin(Asked asked, Exchange exchange) throws Refusal {
     Topic topic = asked.topic;
     Reader reader = asked.reader;
-    revoked.checkReader(asked.grant, topic.home());
+    revoked.checkReader(asked.token, topic.home());
     Standing standing = freshness.of(topic.home());
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
     Cursor after = asked.start.on(topic, head);

@@ -117,7 +117,7 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
   private HttpConnection(Shard shard, Shard.Pair shards, ClientWire wire) {
     super(shard, wire);
     this.shards = shards;
-    this.decoder = new RequestDecoder(wire.valve, this::skim);
+    this.decoder = new RequestDecoder(wire.valve::isShut, this::skim);
     this.isStale = Screen.isStale(wire.channel());
     this.replies = new ReplyQueue(wire, this::end, () -> shard.heldInput.forgetIfFree(this));
   }
@@ -233,7 +233,7 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
 
   /** The decoder keeps room for the largest head that it has read. */
   @Override
-  int freeBytes() {
+  public int freeBytes() {
     return 4 * 1024;
   }
 
@@ -361,7 +361,8 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
       }
       case "/v1/homes" -> {
         requireGetOrHead(request);
-        shard.revoked.answerHomes(authenticate(request).grant(), shard.names, exchange::answer);
+        shard.revoked.answerHomes(
+            authenticate(request).grant().id(), shard.names, exchange::answer);
       }
       case "/v1/client.js" -> {
         requireGetOrHead(request);

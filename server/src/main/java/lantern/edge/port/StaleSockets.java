@@ -56,6 +56,12 @@ final class StaleSockets {
     admission.atTokensLimit.put(user, nowNanos);
   }
 
+  /** Call it once the socket has closed, since no budget counts it from then on. */
+  void forget(Subscriber subscriber) {
+    asked.remove(subscriber);
+    refused.remove(subscriber);
+  }
+
   void tick(long nowNanos) {
     if (nowNanos - reviewedNanos < REVIEW_NANOS) return;
     reviewedNanos = nowNanos;

@@ -144,7 +144,7 @@ abstract class Subscriber extends Client implements Outlet {
 
   /** Its session and its token take the rest of a socket's cost. */
   @Override
-  final int freeBytes() {
+  public final int freeBytes() {
     return 512;
   }
 
@@ -257,6 +257,7 @@ abstract class Subscriber extends Client implements Outlet {
   final void closed() {
     closeSession();
     shard.subscribers.remove(this);
+    shard.staleSockets.forget(this);
   }
 
   /** Has the client rejected when the grant runs out, unless another replaces it first. */

@@ -408,6 +408,8 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     waitingBytes = text.length + (session.waitingRequests() == 0 ? 0 : waitingBytes);
     try {
       ClientFrame frame = ClientFrame.parse(text);
+      // An answer repeats the name, and a string may take two bytes for each character.
+      waitingBytes += frame.topic().length();
       switch (frame) {
         case ClientFrame.Auth(String token) -> {
           if (authenticate(token, session)) session.say(new Frame.Authed(millisUntilExpiry()));

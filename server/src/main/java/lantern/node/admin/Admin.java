@@ -15,8 +15,6 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import lantern.base.access.Security;
 import lantern.base.cluster.ReplicaId;
@@ -38,8 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An admin port. It shares no thread with clients, so it answers during a storm. */
 public final class Admin implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 256;
-
   /** The replica to report on. The suppliers are called on the admin port's threads. */
   public record Parts(
       LiveConfig config,
@@ -64,8 +60,7 @@ public final class Admin implements AutoCloseable {
           1, new DefaultThreadFactory("admin"), transport.forPublishers());
   private final ServerSocketChannel listener = transport.newListener();
   private final Guard guard;
-  private final ExecutorService threads =
-      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("admin").factory());
+  private final AdminLimits limits = new AdminLimits();
 
   private int connections;
 
@@ -93,7 +88,7 @@ public final class Admin implements AutoCloseable {
   @Override
   public void close() {
     loop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
-    threads.shutdownNow();
+    limits.workers.shutdownNow();
     guard.router().close();
   }
 
@@ -118,7 +113,7 @@ public final class Admin implements AutoCloseable {
 
   private void admit(Channel channel) {
     channel.closeFuture().addListener(_ -> connections--);
-    if (++connections > MAX_CONNECTIONS) channel.close();
-    else AdminConnection.install(channel, guard, threads);
+    if (++connections > AdminLimits.CONNECTIONS) channel.close();
+    else AdminConnection.install(channel, guard, limits);
   }
 }

@@ -11,11 +11,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -23,26 +21,26 @@ import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import lantern.edge.port.limits.HeldInput;
+import lantern.edge.port.protocol.RequestDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to an admin port, whose requests are answered one at a time. A balancer's check is
- * answered on the port's thread. Anything else may block, and so has a thread of its own.
+ * answered on the port's thread. Anything else may block, and so waits for a worker.
  */
-final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
+final class AdminConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements HeldInput.Holder {
   private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(10);
 
   /** For each later request to come, and for each answer to leave. */
   private static final long STEP_NANOS = SECONDS.toNanos(30);
 
   private static final int MAX_PIPELINED = 16;
-  private static final HttpDecoderConfig DECODING =
-      new HttpDecoderConfig().setMaxInitialLineLength(32 * 1024).setMaxHeaderSize(32 * 1024);
 
   private static final AdminReply MALFORMED =
-      AdminReply.error(400, "bad_request", "send valid HTTP, with at most 32 KiB of headers");
+      AdminReply.error(400, "bad_request", "send valid HTTP; " + RequestDecoder.LIMITS);
 
   private static final byte[] READY = encode(AdminReply.READY, true, false);
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
@@ -50,42 +48,81 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
   /**
    * @param body null if the request is malformed
    */
-  private record Asked(HttpRequest head, byte @Nullable [] body, boolean isLast) {}
+  private record Asked(HttpRequest head, byte @Nullable [] body, boolean isLast) {
+    int heapBytes() {
+      return RequestDecoder.heapBytesOf(head) + (body == null ? 0 : body.length);
+    }
+  }
+
+  /** A reply that its socket has yet to take. */
+  private record Unsent(Channel channel, int heldBytes) implements HeldInput.Holder {
+    @Override
+    public int freeBytes() {
+      return AdminLimits.FREE_BYTES;
+    }
+
+    @Override
+    public void shed() {
+      channel.close();
+    }
+  }
 
   private final Channel channel;
   private final Guard guard;
-  private final Executor threads;
+  private final AdminLimits limits;
+  private final RequestDecoder decoder = new RequestDecoder();
 
   /** The first is being answered. */
   private final ArrayDeque<Asked> asked = new ArrayDeque<>();
 
-  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private @Nullable HttpRequest head;
+  private @Nullable Runnable work;
   private @Nullable Future<?> alarm;
   private long deadlineNanos;
   private boolean takesNoMore;
 
-  private AdminConnection(Channel channel, Guard guard, Executor threads) {
+  private AdminConnection(Channel channel, Guard guard, AdminLimits limits) {
     this.channel = channel;
     this.guard = guard;
-    this.threads = threads;
+    this.limits = limits;
   }
 
-  static void install(Channel channel, Guard guard, Executor threads) {
-    var connection = new AdminConnection(channel, guard, threads);
-    channel.pipeline().addLast(new HttpRequestDecoder(DECODING), connection);
+  static void install(Channel channel, Guard guard, AdminLimits limits) {
+    var connection = new AdminConnection(channel, guard, limits);
+    channel.pipeline().addLast(connection.decoder, connection);
     connection.allow(FIRST_REQUEST_NANOS);
     connection.closeIfLate();
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-    if (takesNoMore) return;
+    if (takesNoMore || !channel.isActive()) return;
     if (part instanceof HttpRequest request) begin(request);
     if (part instanceof HttpContent content) keep(content);
     boolean isWellFormed = part.decoderResult().isSuccess();
     if (head != null && (part instanceof LastHttpContent || !isWellFormed))
       take(head, isWellFormed);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (channel.isActive()) limits.input.measure(this);
+  }
+
+  @Override
+  public int heldBytes() {
+    return decoder.heldBytes() + 2 * body.size() + asked.stream().mapToInt(Asked::heapBytes).sum();
+  }
+
+  @Override
+  public int freeBytes() {
+    return AdminLimits.FREE_BYTES;
+  }
+
+  @Override
+  public void shed() {
+    channel.close();
   }
 
   /** A client that has finished sending may still want its answers. */
@@ -96,9 +133,14 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (asked.isEmpty()) channel.close();
   }
 
+  /** Only a request that a worker has begun outlives its connection. */
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (alarm != null) alarm.cancel(false);
+    if (work != null) limits.workers.remove(work);
+    asked.clear();
+    head = null;
+    limits.input.forget(this);
   }
 
   @Override
@@ -122,7 +164,8 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
     takesNoMore =
         !isWellFormed || !HttpUtil.isKeepAlive(request) || asked.size() + 1 == MAX_PIPELINED;
     asked.addLast(new Asked(request, isWellFormed ? body.toByteArray() : null, takesNoMore));
-    body.reset();
+    head = null;
+    body = new ByteArrayOutputStream(0);
     if (asked.size() == 1) answerFirst();
   }
 
@@ -134,11 +177,14 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
       send(withBody && !first.isLast ? READY : encode(AdminReply.READY, withBody, first.isLast));
       return;
     }
-    threads.execute(
+    work =
         () -> {
           byte[] reply = encode(answerTo(first), withBody, first.isLast);
-          if (channel.isOpen()) channel.eventLoop().execute(() -> send(reply));
-        });
+          // It waits, so that replies cannot pile up uncounted on their way to the port's thread.
+          if (channel.isOpen())
+            channel.eventLoop().submit(() -> send(reply)).awaitUninterruptibly();
+        };
+    limits.workers.execute(work);
   }
 
   private AdminReply answerTo(Asked one) {
@@ -153,13 +199,20 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void send(byte[] reply) {
-    channel
-        .writeAndFlush(Unpooled.wrappedBuffer(reply))
-        .addListener(written -> goOn(written.isSuccess()));
+    work = null;
+    var written = channel.writeAndFlush(Unpooled.wrappedBuffer(reply));
+    if (!written.isDone()) {
+      // No reply is so large that it is dropped for its own size, or for one other's.
+      var unsent = new Unsent(channel, Math.min(reply.length, AdminLimits.UNSENT_BYTES / 2));
+      written.addListener(_ -> limits.unsent.forget(unsent));
+      limits.unsent.measure(unsent);
+    }
+    written.addListener(_ -> goOn(written.isSuccess()));
   }
 
   private void goOn(boolean hasWritten) {
-    asked.removeFirst();
+    asked.pollFirst();
+    limits.input.forgetIfFree(this);
     allow(STEP_NANOS);
     if (!hasWritten || (takesNoMore && asked.isEmpty())) channel.close();
     else if (!asked.isEmpty()) answerFirst();

@@ -51,7 +51,7 @@ public final class StoredTopics implements Topics {
 
   long backlogBytes;
   boolean isTapBusy;
-  private final List<Read> reads = new ArrayList<>();
+  private int reads;
 
   /** For tests in which no cursor waits: whatever has expired did so before any arrived. */
   public StoredTopics() {
@@ -130,7 +130,7 @@ public final class StoredTopics implements Topics {
   }
 
   public synchronized int reads() {
-    return reads.size();
+    return reads;
   }
 
   synchronized int watched() {
@@ -163,7 +163,7 @@ public final class StoredTopics implements Topics {
 
   @Override
   public synchronized void read(Read read, Consumer<Page> answer) {
-    reads.add(read);
+    reads++;
     beforeRead.accept(read);
     Page page = page(read);
     if (holdingReads) heldReads.add(() -> answer.accept(page));

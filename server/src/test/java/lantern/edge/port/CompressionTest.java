@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class CompressionTest {
-  private static final String OFFER = "Sec-WebSocket-Extensions: permessage-deflate";
+  static final String OFFER = "Sec-WebSocket-Extensions: permessage-deflate";
   private static final int DEFLATED_TEXT = 0xc1;
   private static final String AUTH = "{\"type\":\"auth\",\"token\":\"\"}";
 
@@ -278,7 +278,7 @@ class CompressionTest {
     }
   }
 
-  private static byte[] deflate(String text) {
+  static byte[] deflate(String text) {
     try (var deflater = new Deflater(Deflater.BEST_COMPRESSION, true)) {
       deflater.setInput(text.getBytes(UTF_8));
       byte[] out = new byte[64 * 1024];

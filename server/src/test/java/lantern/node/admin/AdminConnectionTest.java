@@ -12,6 +12,8 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -25,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdminConnectionTest {
   private static final String CHECK = "GET /readyz HTTP/1.1\r\n\r\n";
 
+  private static final AdminReply LARGE = AdminReply.text(200, "x".repeat(20 << 20));
+
+  private final BlockingQueue<String> routed = new LinkedBlockingQueue<>();
   private final Semaphore slowAnswers = new Semaphore(0);
   private final List<Socket> sockets = new ArrayList<>();
   private final Guard guard =
@@ -33,7 +38,9 @@ class AdminConnectionTest {
           new Guard.Router() {
             @Override
             public Optional<AdminReply> route(String method, String path, AdminRequest request) {
+              routed.add(path);
               if (path.equals("/slow")) slowAnswers.acquireUninterruptibly();
+              if (path.equals("/large")) return Optional.of(LARGE);
               return Optional.of(AdminReply.text(200, path + ":" + request.body().length));
             }
 
@@ -106,6 +113,53 @@ class AdminConnectionTest {
     all(sockets.getFirst());
 
     assertEquals(List.of("ready"), bodies(send("GET /readyz HTTP/1.0\r\n\r\n")));
+  }
+
+  @Test
+  void aHeadOfTooManyLinesIsRefusedBeforeItEnds() throws IOException {
+    String answer = all(send("GET /a HTTP/1.1\r\n" + "a:\r\n".repeat(130)));
+
+    assertTrue(answer.startsWith("HTTP/1.1 400 ") && answer.contains("128 at most"), answer);
+  }
+
+  @Test
+  void halfSentHeadsPastTheBudgetCloseTheLongestSilent() throws IOException {
+    String head = "GET /a HTTP/1.1\r\nExpect: 100-continue\r\nA: " + "x".repeat(30_000);
+    for (int i = 0; i < 70; i++)
+      send(head + "\r\nContent-Length: 1\r\n\r\n").getInputStream().readNBytes(25);
+
+    assertEquals("", all(sockets.getFirst()));
+    sockets.getLast().getOutputStream().write('x');
+    sockets.getLast().shutdownOutput();
+    assertEquals(List.of("/a:1"), bodies(sockets.getLast()));
+  }
+
+  @Test
+  void aRequestThatIsAbandonedWhileItWaitsIsNeverWorkedOn() throws Exception {
+    for (int i = 0; i < 32; i++) send("GET /slow HTTP/1.1\r\n\r\n");
+    for (int i = 0; i < 32; i++) routed.take();
+    Socket abandoned = send("GET /abandoned HTTP/1.1\r\nExpect: 100-continue\r\n\r\n");
+    abandoned.getInputStream().readNBytes(25);
+    abandoned.setSoLinger(true, 0);
+    abandoned.close();
+    for (int i = 0; i < 2; i++)
+      assertEquals(List.of("ready"), bodies(send("GET /readyz HTTP/1.0\r\n\r\n")));
+
+    slowAnswers.release();
+
+    assertEquals(List.of("/a:0"), bodies(send("GET /a HTTP/1.0\r\n\r\n")));
+    assertEquals(List.of("/a"), List.copyOf(routed));
+    slowAnswers.release(31);
+  }
+
+  @Test
+  void unreadRepliesPastTheBudgetCloseTheOldestButNoneIsTooLarge() throws IOException {
+    for (int i = 0; i < 3; i++) send("GET /large HTTP/1.0\r\n\r\n").getInputStream().read();
+    bodies(send("GET /readyz HTTP/1.0\r\n\r\n"));
+
+    assertTrue(all(sockets.get(0)).length() < LARGE.body().length);
+    assertTrue(all(sockets.get(1)).length() > LARGE.body().length);
+    assertTrue(all(sockets.get(2)).length() > LARGE.body().length);
   }
 
   @Test

@@ -25,6 +25,11 @@ public sealed interface ClientFrame {
    */
   record Heartbeat(int seconds, @Nullable String seals) implements ClientFrame {}
 
+  /** Empty if it names none. */
+  default String topic() {
+    return "";
+  }
+
   static ClientFrame parse(byte[] text) throws Refusal {
     var json = new JsonReader(text, text.length);
     if (!json.enter('{')) throw Refusal.badRequest("each frame is one JSON object");

@@ -5,16 +5,20 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import lantern.edge.port.wire.ProxyProtocol;
-import lantern.edge.port.wire.Valve;
 
-/** Netty's decoder, which limits only the headers' bytes. A tiny header costs 50 times its size. */
+/**
+ * The decoder of both ports. Netty's own limits only the headers' bytes, and a tiny header costs 50
+ * times its size.
+ */
 public final class RequestDecoder extends HttpRequestDecoder {
   public static final String LIMITS =
       "the URL is at most 32 KiB, and so are the headers, 128 at most";
@@ -27,7 +31,7 @@ public final class RequestDecoder extends HttpRequestDecoder {
           .setMaxHeaderSize(32 * 1024)
           .setMaxChunkSize(64 * 1024);
 
-  private final Valve valve;
+  private final BooleanSupplier isHeldBack;
   private final Predicate<ByteBuf> skim;
   private int headers;
 
@@ -42,13 +46,27 @@ public final class RequestDecoder extends HttpRequestDecoder {
   /** The most that either of those has been. */
   private int largestTextBytes;
 
+  public RequestDecoder() {
+    this(() -> false, _ -> false);
+  }
+
   /**
    * @param skim is offered each request first, and says whether it has taken it off the buffer
    */
-  public RequestDecoder(Valve valve, Predicate<ByteBuf> skim) {
+  public RequestDecoder(BooleanSupplier isHeldBack, Predicate<ByteBuf> skim) {
     super(DECODING);
-    this.valve = valve;
+    this.isHeldBack = isHeldBack;
     this.skim = skim;
+  }
+
+  /** Of a head that is kept after it has been passed on. */
+  public static int heapBytesOf(HttpRequest head) {
+    int bytes = head.method().name().length() + head.uri().length();
+    for (var lines = head.headers().iteratorCharSequence(); lines.hasNext(); ) {
+      var line = lines.next();
+      bytes += line.getKey().length() + line.getValue().length() + HEADER_OVERHEAD_BYTES;
+    }
+    return bytes;
   }
 
   /** Netty parses in a buffer that never shrinks, and copies each header and trailer out of it. */
@@ -69,7 +87,7 @@ public final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
-    if (valve.isShut() || (!inBody && headBytes == 0 && skim.test(in))) return;
+    if (isHeldBack.getAsBoolean() || (!inBody && headBytes == 0 && skim.test(in))) return;
     if (largestTextBytes == 0) ProxyProtocol.warnIfHeader(in);
     int before = in.readerIndex();
     super.decode(context, in, out);

@@ -164,7 +164,7 @@ public final class Publishes {
   }
 
   private void whenJudged(Call call, Step step) throws Refusal {
-    if (revoked.fetch(call.upload.grant(), () -> call.resume(step))) {
+    if (revoked.fetch(call.upload.grant().id(), () -> call.resume(step))) {
       step.run();
       return;
     }

@@ -21,8 +21,8 @@ import lantern.edge.port.protocol.TopicNames;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A publish's body. While it arrives it is {@link lantern.edge.port.HeldInput}; once whole, the
- * door counts it.
+ * A publish's body. While it arrives it is {@link lantern.edge.port.limits.HeldInput}; once whole,
+ * the door counts it.
  */
 public final class Upload {
   /** A longer request is judged by this much of it. */

@@ -73,8 +73,8 @@ public final class Valve {
     if (!channel.isOpen() || (channel instanceof DuplexChannel it && it.isInputShutdown())) return;
     var pipeline = channel.pipeline();
     var tls = pipeline.context(SslHandler.class);
-    if (tls == null) pipeline.fireChannelRead(Unpooled.EMPTY_BUFFER);
-    else tls.fireChannelRead(Unpooled.EMPTY_BUFFER);
+    // What a connection holds is measured as a read completes, and decoding can multiply it.
+    (tls == null ? pipeline : tls).fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
     if (isShut()) return;
     channel.config().setAutoRead(true);
     if (tls != null && tls.handler() instanceof Tls handler) handler.retryHeldRecord();
