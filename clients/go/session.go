@@ -17,6 +17,8 @@ const (
 	// A large frame is given the time that it needs at 32 kbit/s.
 	slowestByte     = time.Second / 4_000
 	holdUpOthersFor = 100 * time.Millisecond
+	// After a wait in vain none follows for this long, or slow loops' waits would add up.
+	restAfterHoldUp = time.Second
 	checkTokenEvery = 500 * time.Millisecond
 	messageMaxBytes = 1 << 20
 )
@@ -35,6 +37,7 @@ type session struct {
 	// Only the reading goroutine uses these.
 	patience   time.Duration
 	isAccepted bool
+	mayWaitAt  time.Time
 
 	// The connection's lock guards the rest.
 	outbox []request
@@ -174,8 +177,8 @@ func (s *session) refused(st *stream, refusal *Error) {
 
 // waitForRoom stops the reading. If that holds up other topics, it parks this one.
 func (s *session) waitForRoom(st *stream) {
-	for isLate := false; st.isFull() && st.err == nil; {
-		if isLate && len(s.conn.streams) > 1 {
+	for st.isFull() && st.err == nil {
+		if len(s.conn.streams) > 1 && time.Now().Before(s.mayWaitAt) {
 			s.leave(st)
 			s.ask(st)
 			return
@@ -184,7 +187,7 @@ func (s *session) waitForRoom(st *stream) {
 			select {
 			case <-s.hasRoom:
 			case <-time.After(holdUpOthersFor):
-				isLate = true
+				s.mayWaitAt = time.Now().Add(restAfterHoldUp)
 			}
 		})
 	}

@@ -6,7 +6,7 @@ import os
 import pickle
 import time
 import tracemalloc
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import jwt
 import pytest
@@ -210,3 +210,16 @@ async def test_a_feed_gets_past_a_gap_though_every_wait_for_it_is_cancelled():
                     item = await anext(feed)
             await asyncio.sleep(0.001)
     assert (item.topic, item.cursor) == ("a/*", ",".join(["e-1"] * 8))
+
+
+def test_the_waits_for_slow_loops_do_not_add_up(monkeypatch):
+    monkeypatch.setattr("lantern_client._session._HOLD_UP_OTHERS_S", 2)
+    monkeypatch.setattr("lantern_client._stream._BUFFER_BYTES", 2_000)
+
+    async def read_behind_slow_loops():
+        async with replica() as (lantern, _), AsyncExitStack() as slow:
+            for head in range(3, 103):
+                await slow.enter_async_context(lantern.subscribe(f"a/{head}", cursor="0"))
+            assert (await anext(lantern.subscribe("a/1", cursor="0"))).seq == 1
+
+    asyncio.run(read_behind_slow_loops())

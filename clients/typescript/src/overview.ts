@@ -44,8 +44,8 @@ interface Round<Edit> {
   state: TopicState;
   generation?: Generation;
   heartbeats?: Heartbeats;
-  /** Their events are left out until the next snapshot, which is due. */
-  readonly resetTopics: Set<string>;
+  /** A board has been reset, so another snapshot is due. */
+  isOutdated?: true;
 }
 
 /** Takes a feed's place, loads, and applies what follows. Whatever it cannot vouch for, it loads again. */
@@ -78,8 +78,8 @@ export class OverviewFollower<Overview, Edit> {
     this.#options = options;
     this.#show = show;
     this.#host = lantern[HOST_OF](feed);
-    this.#start();
     this.#host.keep(this);
+    this.#start();
   }
 
   close(): void {
@@ -88,15 +88,19 @@ export class OverviewFollower<Overview, Edit> {
     this.#host.forget(this);
   }
 
-  end(): void {
+  end(error = this.#lantern.error): void {
     this.close();
-    this.#change({ status: 'closed', overview: undefined, error: this.#lantern.error });
+    this.#change({ status: 'closed', overview: undefined, error });
   }
 
   #start(): void {
     this.#leave();
-    this.#round = { held: [], heldBytes: 0, state: 'connecting', resetTopics: new Set() };
-    this.#read(this.#round);
+    this.#round = { held: [], heldBytes: 0, state: 'connecting' };
+    try {
+      this.#read(this.#round);
+    } catch (refusal) {
+      this.end(refusal as LanternError); // In an effect, a throw would take the whole page down.
+    }
   }
 
   #read(round: Round<Edit>, cursor?: string): void {
@@ -156,9 +160,8 @@ export class OverviewFollower<Overview, Edit> {
     round.state = 'catching_up';
   }
 
-  #apply({ generation, resetTopics }: Round<Edit>, event: FeedEvent<Edit>): void {
-    const isOutboxes = generation && event.topic.split('/')[1] === '_outbox';
-    if (isOutboxes || resetTopics.has(event.topic)) return;
+  #apply({ generation }: Round<Edit>, event: FeedEvent<Edit>): void {
+    if (generation && event.topic.split('/')[1] === '_outbox') return;
     try {
       const overview = this.#options.current.apply(this.#view.overview as Overview, event);
       if (overview === this.#view.overview) return;
@@ -176,14 +179,14 @@ export class OverviewFollower<Overview, Edit> {
       this.#startOver({}, reconnectMs(this.#failures++) + waitMs);
       return;
     }
-    round.resetTopics.add(topic);
+    round.isOutdated = true;
     this.#loadAgainIfDue(round);
     this.#showState(round);
   }
 
   /** A load under way is left to end, or frequent resets would let none. */
-  #loadAgainIfDue({ held, resetTopics }: Round<Edit>): void {
-    if (held || resetTopics.size === 0) return;
+  #loadAgainIfDue({ held, isOutdated }: Round<Edit>): void {
+    if (held || !isOutdated) return;
     this.#timer ??= setTimeout(() => this.#startOver({}, 0), Math.random() * CROWD_MS);
   }
 
@@ -208,9 +211,9 @@ export class OverviewFollower<Overview, Edit> {
   }
 
   #showState(round: Round<Edit>): void {
-    const { state, held, resetTopics, heartbeats } = round;
+    const { state, held, isOutdated, heartbeats } = round;
     if (round !== this.#round || state === 'closed') return;
-    const isDue = held || resetTopics.size > 0;
+    const isDue = held || isOutdated;
     if (isDue && (state === 'live' || state === 'lagging')) this.#change({ status: 'catching_up' });
     else this.#change({ status: state === 'live' ? (heartbeats?.state ?? state) : state });
   }

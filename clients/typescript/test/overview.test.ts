@@ -47,9 +47,9 @@ function project(t: TestContext, options?: Partial<LanternOptions>) {
     },
     generationOf: ({ generation }) => generation,
   };
-  const open = () => {
+  const open = (feed = FEED) => {
     const page: { view?: OverviewView<Loaded> } = {};
-    new OverviewFollower(lantern, FEED, { current }, (view) => Object.assign(page, { view }));
+    new OverviewFollower(lantern, feed, { current }, (view) => Object.assign(page, { view }));
     return page;
   };
   const page = open();
@@ -100,6 +100,11 @@ test('it lags while the relay is stopped', async (t) => {
   await agree();
 });
 
+test('a name that is no feed is shown as an error, and throws nothing', (t) => {
+  const { status, error } = project(t).open('lisbon//*').view ?? {};
+  deepEqual([status, error?.code], ['closed', 'bad_topic']);
+});
+
 test('a load that hangs is given up, reported and made again', async (t) => {
   const { backend, page, agree, runUntil } = project(t);
   backend.delay = () => new Promise(() => {});
@@ -128,18 +133,18 @@ test('signing out drops the overview at once, and aborts its load', async (t) =>
   ok(loading?.aborted);
 });
 
-test("a board's reset spreads the loads, and other boards go on meanwhile", async (t) => {
+test("a board's reset spreads the loads, and edits show meanwhile", async (t) => {
   const { backend, show, edit, open, page, agree, run } = project(t);
-  const pages = [page, ...range(39).map(open)];
+  const pages = [page, ...range(39).map(() => open())];
   await run(15_000);
   backend.loadsAtMs.length = 0;
   show(PLAN, 101, { reset: true });
-  edit(HIRING);
+  edit(PLAN);
   await run(1_000);
   ok(backend.loadsAtMs.length < 12, `${backend.loadsAtMs.length} loads in the first second`);
   const waiting = pages.filter(({ view }) => view?.status === 'catching_up');
   ok(waiting.length >= 40 - backend.loadsAtMs.length);
-  ok(pages.every(({ view }) => view?.overview?.seqs[HIRING] === 101));
+  ok(pages.every(({ view }) => view?.overview?.seqs[PLAN] === 102));
   await run(10_000);
   equal(backend.loadsAtMs.length, 40);
   await agree();

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
+from time import monotonic
 from typing import Any, NoReturn
 
 from websockets.asyncio.client import ClientConnection
@@ -25,6 +26,8 @@ _SLOWEST_BYTES_PER_S = 4_000
 """A large frame is given the time that it needs at 32 kbit/s."""
 _TICK_S = 0.5
 _HOLD_UP_OTHERS_S = 0.1
+_REST_PER_HOLD_UP = 10
+"""After a wait in vain, none follows for so many times as long, or slow loops' would add up."""
 _TOPIC_FRAMES = {"event", "subscribed", "reset", "watching", "value", "no_value"}
 _PASSING_ERRORS = {"overloaded", "not_ready", "unauthorized"}
 """`unauthorized` concerns the connection, which mends it with a new token."""
@@ -71,6 +74,7 @@ class Session:
         self._silence = 0.0
         """Counted in ticks, and only while reading, so a slow application is not silence."""
         self._is_reading = True
+        self._may_wait_at = 0.0
 
     async def run(self, patience: int) -> NoReturn:
         """Ends by raising why the socket can no longer be used."""
@@ -175,10 +179,13 @@ class Session:
         """Stops reading. If that holds up other topics, it leaves this one until there is room."""
         self._is_reading = False
         while not stream.has_room.is_set():
+            is_resting = len(self._streams) > 1 and monotonic() < self._may_wait_at
             with suppress(TimeoutError):
-                async with asyncio.timeout(_HOLD_UP_OTHERS_S):
+                async with asyncio.timeout(0 if is_resting else _HOLD_UP_OTHERS_S):
                     await stream.has_room.wait()
             if not stream.has_room.is_set() and len(self._streams) > 1:
+                if not is_resting:
+                    self._may_wait_at = monotonic() + _REST_PER_HOLD_UP * _HOLD_UP_OTHERS_S
                 self.leave(stream)
                 self.ask(stream)
                 break

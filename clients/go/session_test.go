@@ -1,0 +1,31 @@
+package lantern
+
+import (
+	"strconv"
+	"testing"
+	"time"
+)
+
+func TestTheWaitsForSlowLoopsDoNotAddUp(t *testing.T) {
+	conn := &connection{streams: map[string]*stream{}}
+	s := &session{conn: conn, parked: map[*stream]bool{}}
+	conn.session = s
+	for n := range topicsPerConnection {
+		conn.streams[strconv.Itoa(n)] = &stream{bytes: streamBufferBytes + 1}
+	}
+	done := make(chan struct{})
+	go s.locked(func() {
+		for _, full := range conn.streams {
+			s.waitForRoom(full)
+		}
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-time.After(topicsPerConnection * holdUpOthersFor / 2):
+		t.Fatal("the socket is held up for each slow loop in turn")
+	}
+	if len(s.parked) != topicsPerConnection {
+		t.Fatalf("%d streams are parked", len(s.parked))
+	}
+}
