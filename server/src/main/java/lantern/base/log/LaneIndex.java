@@ -1,5 +1,6 @@
 package lantern.base.log;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -178,6 +179,9 @@ public interface LaneIndex {
 
   /** A batch's body, for work being prepared. It is smallest with each topic's events together. */
   byte[] encode(List<Numbered> events);
+
+  /** The time in the log's newest settings. No key is forgotten sooner than that allows. */
+  default void noteLoggedRetention(Duration retention) {}
 
   /** Batches carry this clock's time from now on, except while it gives 0. Any thread reads it. */
   void timeBatchesBy(LongSupplier wallMillis);

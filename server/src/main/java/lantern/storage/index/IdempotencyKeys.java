@@ -3,6 +3,7 @@ package lantern.storage.index;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import lantern.base.batch.Batch;
 import lantern.base.topic.KeyDigest;
 
@@ -19,21 +20,23 @@ final class IdempotencyKeys implements AutoCloseable {
   /** The note beside each digest is the second in which it was stored. */
   private final DigestTable table = new DigestTable(DIGEST_BITS, this::isLive);
 
+  private final Supplier<Duration> retention;
   private long lifeSeconds;
-  private volatile long nextLifeSeconds;
   private int nowSeconds;
   private long sweepAtMillis;
   private int nextShard;
 
-  IdempotencyKeys(Duration retention) {
-    retain(retention);
-    lifeSeconds = nextLifeSeconds;
+  /**
+   * @param retention is asked for each entry
+   */
+  IdempotencyKeys(Supplier<Duration> retention) {
+    this.retention = retention;
+    readRetention();
   }
 
-  /** Safe on any thread. It takes effect with the next entry. */
-  void retain(Duration retention) {
-    nextLifeSeconds =
-        Math.ceilDiv(Math.min(PROMISED.toMillis(), retention.toMillis()), 1000) + SLACK.toSeconds();
+  private void readRetention() {
+    long millis = Math.min(PROMISED.toMillis(), retention.get().toMillis());
+    lifeSeconds = Math.ceilDiv(millis, 1000) + SLACK.toSeconds();
   }
 
   /** No key older than this is remembered. */
@@ -42,7 +45,7 @@ final class IdempotencyKeys implements AutoCloseable {
   }
 
   void advanceTo(long clockMillis) {
-    lifeSeconds = nextLifeSeconds;
+    readRetention();
     nowSeconds = (int) (clockMillis / 1000);
     if (table.size() == 0) sweepAtMillis = clockMillis + lifeMillis();
     if (clockMillis < sweepAtMillis) return;

@@ -3,6 +3,7 @@ package lantern.storage.index;
 import static lantern.base.cluster.Invariants.check;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -405,6 +406,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
     byte[] body = packer.pack(events, dictionary, unapplied.lastOr(history.last()), timeMillis);
     applier.expect(body, events);
     return body;
+  }
+
+  @Override
+  public void noteLoggedRetention(Duration retention) {
+    laneFiles.loggedRetention().set(retention);
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import lantern.base.batch.AppliedLane;
@@ -136,7 +137,14 @@ public final class Indexes implements AutoCloseable {
       boolean isHome = lane.home().equals(ownRegion);
       var laneFiles =
           new LaneFiles(
-              lane, files, store, logs.apply(lane), isHome, () -> sizing, workers::nanoTime);
+              lane,
+              files,
+              store,
+              logs.apply(lane),
+              isHome,
+              () -> sizing,
+              new AtomicReference<>(Duration.ZERO),
+              workers::nanoTime);
       var reader = readers.get(lanes.size() % READ_THREADS);
       var transfers = new Transfers(reader, shared.wakeCore(), this::topicsInMemory);
       var indexer =

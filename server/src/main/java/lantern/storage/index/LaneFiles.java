@@ -1,6 +1,7 @@
 package lantern.storage.index;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lantern.base.cluster.LaneId;
@@ -17,6 +18,7 @@ record LaneFiles(
     LaneReader log,
     boolean isHome,
     Supplier<Sizing> sizing,
+    AtomicReference<Duration> loggedRetention,
     LongSupplier nanoTime) {
   /** What follows from the config file. */
   record Sizing(Duration retention, long runsBytes) {}
@@ -27,7 +29,6 @@ record LaneFiles(
 
   void resize(History history) {
     history.runs.resize(retention(), sizing.get().runsBytes);
-    if (history.keys != null) history.keys.retain(retention());
   }
 
   Runs newRuns() {
@@ -35,7 +36,13 @@ record LaneFiles(
   }
 
   @Nullable IdempotencyKeys newKeys() {
-    return isHome ? new IdempotencyKeys(retention()) : null;
+    return isHome ? new IdempotencyKeys(this::retentionOfKeys) : null;
+  }
+
+  /** A replica that was away applies its backlog before its own settings have caught up. */
+  private Duration retentionOfKeys() {
+    var logged = loggedRetention.get();
+    return logged.compareTo(retention()) > 0 ? logged : retention();
   }
 
   History newHistory(TopicHeads heads, long appliedThrough) {

@@ -46,7 +46,7 @@ final class DigestTableTest {
 
   @Test
   void keysLastForAShortRetentionAndThenGiveTheirMemoryBack() {
-    try (var keys = new IdempotencyKeys(Duration.ofSeconds(10))) {
+    try (var keys = new IdempotencyKeys(() -> Duration.ofSeconds(10))) {
       var key = new KeyDigest(5, -6);
       keys.advanceTo(999);
       keys.rememberAll(List.of(new Batch.Key(key, 42)));
