@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.base.cluster.Residency;
 import lantern.sim.Machine;
@@ -317,17 +318,23 @@ class NewLifeTest extends LostHome {
 
   /** Only datagrams pass between the other two regions, so the third is told nothing. */
   @Test
-  void norThroughARegionThatKnowsOfNeither() {
+  void norThroughARegionThatStillTakesItForTheHome() {
     create(3, 1, 1);
+    world.wires.answersCallers = true;
+    var second = loseAndReplace(true).fresh;
     var third = world.in(2).getFirst().kill();
-    var abandoned = abandonOneAndLoseTheNext();
+    var mend = world.isolate(second);
+    var next = new Replacement(world, home, true);
+    world.cut(second, Stream.concat(far.stream(), next.fresh.stream()).toList());
+    far.forEach(Machine::takeNewFile);
+    next.form();
+    store(far.getFirst());
+    next.fresh.forEach(Machine::kill);
     world.wires.path(third, far.getFirst()).hasStaleName = true;
     world.wires.path(far.getFirst(), third).hasStaleName = true;
-    world.cut(abandoned.machines, far);
 
-    abandoned.mend.run();
-    third.start();
-    world.runFor(PROMISED);
+    mend.run();
+    store(third.start());
 
     assertNothingIsStoredThrough(far.getFirst());
   }
@@ -372,21 +379,28 @@ class NewLifeTest extends LostHome {
     startOneOnARaisedFile(1, false);
   }
 
+  /** Every other replica dials this one. */
+  @Test
+  void norDoesARegionOfOne() {
+    startOneOnARaisedFile(2, false);
+  }
+
   @Test
   void norDoesOneOfThatHome() {
     startOneOnARaisedFile(0, false);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
+  @ValueSource(ints = {0, 1, 2})
   void norOneOnAnEmptyFolder(int region) {
     startOneOnARaisedFile(region, true);
   }
 
   private void startOneOnARaisedFile(int region, boolean isEmpty) {
-    create(3, 3);
+    create(3, 3, 1);
     var before = store(far.getFirst());
     var machine = world.in(region).getLast();
+    world.judge.excuseLoss(world.in(2).getFirst().region);
     (isEmpty ? machine.wipe() : machine.kill()).takeFile(world.topology.withLife(home, 2), old);
 
     machine.start();

@@ -170,6 +170,18 @@ class RestoredLifeTest extends LostHome {
   }
 
   @Test
+  void oldFoldersUnderTheNewFileAreFencedWithNoRegionInReach() {
+    create(3, 1);
+    loseAndReplace(true);
+    world.isolate(old);
+
+    old.forEach(it -> it.takeFile(world.topology, old));
+    old.forEach(Machine::start);
+
+    assertFencedInTime(old);
+  }
+
+  @Test
   void aFolderOfTheNewLifeRefusesTheOldFile() {
     create(3, 1);
     var oldFile = world.topology.copy();
