@@ -8,6 +8,8 @@
 
 **Fix.** Only a new finding, or being full for over 0.75 s, starts them again.
 
+**Again.** A later change to what replicas send drew another world for the test, in which the finding lasted 103 s. Eleven other seeds gave 56 s. A burst had raised the finding, and the next moment of being full then counted as a new one. Only a link that had no finding now counts so, which `CapacityTest` shows.
+
 **Cost.** A real cap that the lanes merely brush, and that no probe confirms, is tried again after 60 s. The wait doubles each time that it is found again.
 
 **Test.** `AwkwardLinkTest#aBottleneckThatIsGoneIsForgottenThoughNoProbeCanShowIt`.

@@ -120,8 +120,8 @@ final class Capacity {
   void foundFull(double delivered, double queueMillis, long nowNanos) {
     // The chance that the queue never ran empty, by a curve that was fitted in the simulator.
     double certainty = Math.pow(Math.clamp(queueMillis / STANDING_MILLIS, 0, 1), 2);
-    boolean isNew = Double.isInfinite(rate) || rate > rateWhenFull;
-    if (isNew) {
+    boolean isNew = Double.isInfinite(rate);
+    if (isNew || rate > rateWhenFull) {
       // With no finding to correct, the truth lies between this report and the most ever carried.
       assume(Math.max(delivered, peak() + (delivered - peak()) * certainty));
     }
