@@ -1,5 +1,7 @@
 package lantern.storage.index;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
@@ -41,7 +43,7 @@ record LaneFiles(
 
   /** A replica that was away applies its backlog before its own settings have caught up. */
   private Duration retentionOfKeys() {
-    var logged = loggedRetention.get();
+    var logged = requireNonNull(loggedRetention.get());
     return logged.compareTo(retention()) > 0 ? logged : retention();
   }
 
