@@ -4,10 +4,10 @@
 
 **Cause.** A backup of a replaced home is taken back only when a replica dials it at an address where that replica had itself found a later home. Replicas tell each other which homes were replaced, but not where they found one. So the fence can outlive every record that would lift it.
 
-**Why it stayed open in 0.8.0.** With no such record, a restored backup looks just like a copy of an old machine at its old address, which must stay fenced. A fix would have replicas tell each other those addresses, or give the operator an order. It was found too late to change the fence's messages.
+**Why 0.8.0 left it open.** With no such record, a restored backup looks just like a copy of an old machine at its old address, which must stay fenced. A fix would have replicas tell each other those addresses, or give the operator an order. It was found too late to change the fence's messages.
 
 **A wrong guess.** The change that keeps a starting replica unready was suspected first. The seed fails without it too. With the fence's three latest changes taken out the seed passes, but its world then takes another course from 15 s on, so that shows nothing about them. The rule that takes a backup back is older than they are.
 
-**Fix.** [A stated life](../a-stated-life.md). A marked backup takes the config file's number, at any address, so no other replica has to remember anything.
+**Fix.** [A stated life](../a-stated-life.md). The operator's mark is that order: a marked folder takes the config file's number, whatever other regions remember.
 
-**Test.** `RestoredLifeTest.evenIfEveryOtherRegionHasLostItsFolders`.
+**Test.** `RestoredLifeTest#evenIfEveryOtherRegionHasLostItsFolders`. The seeds no longer empty a stranded backup, and they restore a replaced home at any moment.
