@@ -19,4 +19,5 @@ test('a machine of one processor gets G1 too', async () => {
 test('a collector that the operator names wins', async () => {
   equal(await collectorWith({ JAVA_OPTS: '-XX:+UseSerialGC' }), 'Serial');
   equal(await collectorWith({ JAVA_TOOL_OPTIONS: '-XX:+UseParallelGC' }), 'Parallel');
+  equal(await collectorWith({ _JAVA_OPTIONS: '-XX:+UseParallelGC' }), 'Parallel');
 });
