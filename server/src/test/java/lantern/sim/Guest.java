@@ -18,7 +18,7 @@ import lantern.edge.presence.Attendee;
 import lantern.edge.presence.RosterWatches;
 
 /** A tab in one room, which joins again wherever it reconnects. Its state is a rising number. */
-public final class Guest implements Outlet, RosterWatches.Wire {
+public final class Guest {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(300);
   private static final String TAB = "\"tab\"";
   private static final Pattern COUNT = Pattern.compile("\"count\":(\\d+)");
@@ -54,6 +54,7 @@ public final class Guest implements Outlet, RosterWatches.Wire {
   private final Gathering gathering;
   private List<? extends Host> hosts;
   private Session session;
+  private Socket wire;
   private RosterWatches watches;
   private boolean isIn = true;
   private boolean hasJoined;
@@ -91,10 +92,35 @@ public final class Guest implements Outlet, RosterWatches.Wire {
 
   /** Its own connection stays in the room. */
   public void leaveOnASecondConnection(Host host) {
-    var other = host.running().delivery().open(this, host.nowNanos());
-    new RosterWatches(gathering.portOf(host.running()), other, this, person())
-        .attendee.leave(room, TAB);
+    var second = new Socket();
+    var other = host.running().delivery().open(second, host.nowNanos());
+    second.own = new RosterWatches(gathering.portOf(host.running()), other, second, person());
+    second.own.attendee.leave(room, TAB);
     other.close();
+  }
+
+  /**
+   * Its path loses packets, so it gives its connection up and dials that host.
+   *
+   * @return delivers what TCP was still sending on the old connection: a change of state, and a
+   *     pong
+   */
+  public Runnable abandonFor(Host host) {
+    var old = watches.attendee;
+    String staleState = String.valueOf(++state);
+    int lastProbe = old.lastProbe();
+    statesSent.put(world.time.nowNanos(), state);
+    wire.isAbandoned = true;
+    session = null;
+    joinedNanos = null;
+    listedOnThisConnection = Set.of();
+    hosts = List.of(host);
+    return () -> {
+      old.noteHeard();
+      old.join(room, TAB, staleState);
+      old.noteAnswer(lastProbe);
+      old.end(true);
+    };
   }
 
   /**
@@ -154,21 +180,64 @@ public final class Guest implements Outlet, RosterWatches.Wire {
     if (next == null || next.isPaused() || !next.isReady()) return;
     process = next;
     hasJoined = false;
-    session = process.delivery().open(this, process.nowNanos());
-    watches = new RosterWatches(gathering.portOf(process), session, this, person());
+    wire = new Socket();
+    session = process.delivery().open(wire, process.nowNanos());
+    watches = wire.own = new RosterWatches(gathering.portOf(process), session, wire, person());
+  }
+
+  /** One connection. Nothing that is sent on an abandoned one arrives. */
+  private final class Socket implements Outlet, RosterWatches.Wire {
+    RosterWatches own;
+    boolean isAbandoned;
+
+    @Override
+    public boolean withholds(Frame.Latest latest) {
+      return own.withholds(latest);
+    }
+
+    @Override
+    public void putRoster(Topic topic, byte[] json) {
+      if (!isAbandoned) Guest.this.putRoster(topic, json);
+    }
+
+    @Override
+    public void putRefusedJoin(Frame.Failure why) {
+      if (!isAbandoned) Guest.this.putRefusedJoin(why);
+    }
+
+    @Override
+    public void probe() {
+      if (!isAbandoned) Guest.this.probe();
+    }
+
+    @Override
+    public Runnable tryKeepPastClose(Topic topic, int bytes) {
+      return () -> {};
+    }
+
+    @Override
+    public void send(Frame frame) {
+      Judge.require(
+          own.takes(frame) || frame instanceof Frame.Status || frame instanceof Frame.Ping,
+          "no client hears of a hidden topic");
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return true;
+    }
+
+    @Override
+    public boolean flush() {
+      return true;
+    }
   }
 
   private Attendee.Person person() {
     return new Attendee.Person('"' + user + '"', "null");
   }
 
-  @Override
-  public boolean withholds(Frame.Latest latest) {
-    return watches.withholds(latest);
-  }
-
-  @Override
-  public void putRoster(Topic topic, byte[] json) {
+  private void putRoster(Topic topic, byte[] json) {
     String text = new String(json, UTF_8);
     count = Integer.parseInt(COUNT.matcher(text).results().findFirst().orElseThrow().group(1));
     states = new TreeMap<>();
@@ -187,44 +256,23 @@ public final class Guest implements Outlet, RosterWatches.Wire {
     rosters++;
   }
 
-  @Override
-  public void putRefusedJoin(Frame.Failure why) {
+  private void putRefusedJoin(Frame.Failure why) {
     refusal = why;
     joinedNanos = null;
     hasJoined = false;
   }
 
-  @Override
-  public void probe() {
+  private void probe() {
     var asked = session;
+    int number = watches.attendee.lastProbe();
     world.time.after(
         MILLISECONDS.toNanos(50),
         () ->
             process.input(
                 () -> {
-                  if (isIn && asked != null && asked.equals(session)) watches.attendee.noteHeard();
+                  if (!isIn || asked == null || !asked.equals(session)) return;
+                  watches.attendee.noteHeard();
+                  watches.attendee.noteAnswer(number);
                 }));
-  }
-
-  @Override
-  public Runnable tryKeepPastClose(Topic topic, int bytes) {
-    return () -> {};
-  }
-
-  @Override
-  public void send(Frame frame) {
-    Judge.require(
-        watches.takes(frame) || frame instanceof Frame.Status || frame instanceof Frame.Ping,
-        "no client hears of a hidden topic");
-  }
-
-  @Override
-  public boolean hasRoom() {
-    return true;
-  }
-
-  @Override
-  public boolean flush() {
-    return true;
   }
 }

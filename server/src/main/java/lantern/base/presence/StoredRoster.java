@@ -26,7 +26,8 @@ public record StoredRoster(
    *
    * @param term of the leader that wrote it
    * @param zeroMillis that leader's wall time, less the lane's clock
-   * @param lastsSeconds for each member, or for the count: how long it stays after that term's end
+   * @param lastsSeconds how long each member stays after that term's end. For a count, the longest
+   *     stay, and then each shorter one with how many have it
    * @param ended the connections that a later leave has ended, though their senders still name them
    */
   public record Handover(long term, long zeroMillis, List<Long> lastsSeconds, List<Long> ended) {}

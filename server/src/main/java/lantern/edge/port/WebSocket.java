@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
@@ -185,7 +186,10 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
         unansweredPing = ByteBufUtil.getBytes(ping.content());
         pong();
       }
-      case PongWebSocketFrame _ -> {}
+      case PongWebSocketFrame pong -> {
+        if (rosters != null && pong.content().readableBytes() == Integer.BYTES)
+          rosters.attendee.noteAnswer(pong.content().readInt());
+      }
       case CloseWebSocketFrame goodbye -> {
         // A page that closes or navigates away says so, and will not return.
         if (goodbye.statusCode() == 1000 || goodbye.statusCode() == 1001) leaveRooms(false);
@@ -330,7 +334,12 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   public void probe() {
     owesPing = wire.isBlocked();
     if (owesPing || closing) return;
-    putHeader(FINAL_PING, 0);
+    byte[] number =
+        rosters == null
+            ? new byte[0]
+            : ByteBuffer.allocate(Integer.BYTES).putInt(rosters.attendee.lastProbe()).array();
+    putHeader(FINAL_PING, number.length);
+    wire.put(number);
     wire.flush();
   }
 

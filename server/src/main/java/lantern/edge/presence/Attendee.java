@@ -35,7 +35,7 @@ public final class Attendee {
   private static final long LOST_NANOS = SECONDS.toNanos(7);
   private static final long UNLISTED_NANOS = PROBE_NANOS + MemberNote.STAY_NANOS;
 
-  /** Input that comes sooner after a roster without its tab may be from before that tab left. */
+  /** A newcomer may be shown a roster that its note has yet to reach. */
   private static final long MISSED_NANOS = SECONDS.toNanos(1);
 
   /**
@@ -63,6 +63,9 @@ public final class Attendee {
     /** Since when the room's roster has lacked it. */
     OptionalLong missedNanos = OptionalLong.empty();
 
+    /** An answer to this probe or a later one makes it its tab's latest connection. 0 for none. */
+    int awaitedProbe;
+
     /** Of the last roster that it was sent. */
     long sentDigest;
 
@@ -85,6 +88,7 @@ public final class Attendee {
   private Person person;
   private long heardNanos;
   private long probedNanos;
+  private int lastProbe;
 
   Attendee(Presence presence, RosterWatches connection, Person person) {
     this.presence = presence;
@@ -106,7 +110,7 @@ public final class Attendee {
     if (room == null && connection != null) room = enter(topic, connection);
     if (room == null) return;
     if (!id.equals(room.id)) rename(room);
-    if (room.hasGivenWay) arriveAgain(room);
+    if (room.hasGivenWay && room.awaitedProbe == 0) room.awaitedProbe = probe();
     room.id = id;
     room.state = state;
     update(room);
@@ -150,15 +154,25 @@ public final class Attendee {
   public void noteHeard() {
     boolean wasSilent = silentNanos() >= LOST_NANOS;
     heardNanos = probedNanos = presence.nowNanos();
-    boolean hasNews = wasSilent;
-    for (Joined room : rooms) {
-      if (!wasMissedBy(heardNanos, room)) continue;
-      // A leave on another connection may have ended this one, which turns out to be in use.
+    if (wasSilent) List.copyOf(rooms).forEach(this::update);
+  }
+
+  /** What a ping carries, and its pong echoes. */
+  public int lastProbe() {
+    return lastProbe;
+  }
+
+  /**
+   * Takes a pong. Nothing else shows that a connection is in use, since TCP may deliver the last
+   * bytes of an abandoned one long after its tab has moved or left.
+   */
+  public void noteAnswer(int probe) {
+    for (Joined room : List.copyOf(rooms)) {
+      if (room.awaitedProbe == 0 || probe < room.awaitedProbe) continue;
       arriveAgain(room);
-      room.missedNanos = OptionalLong.of(heardNanos);
-      hasNews = true;
+      if (room.missedNanos.isPresent()) room.missedNanos = OptionalLong.of(presence.nowNanos());
+      update(room);
     }
-    if (hasNews) List.copyOf(rooms).forEach(this::update);
   }
 
   /**
@@ -196,7 +210,10 @@ public final class Attendee {
     }
     boolean wasMissed = room.missedNanos.isPresent();
     room.missedNanos = OptionalLong.empty();
-    if (wasMissed) room.sentDigest = 0;
+    if (wasMissed) {
+      room.sentDigest = 0;
+      room.awaitedProbe = 0;
+    }
     return read.digest() != room.sentDigest;
   }
 
@@ -259,17 +276,24 @@ public final class Attendee {
       if (silentNanos() >= UNLISTED_NANOS) List.copyOf(rooms).forEach(this::leave);
       return;
     }
-    boolean isMissed =
-        find(it -> wasMissedBy(presence.nowNanos(), it) && !wasMissedBy(probedNanos, it)) != null;
-    if (isMissed || presence.nowNanos() - probedNanos >= PROBE_NANOS) {
-      probedNanos = presence.nowNanos();
-      connection.wire.probe();
+    for (Joined room : rooms) {
+      // A leave on another connection may have ended this one, though it is in use.
+      if (room.awaitedProbe == 0 && isMissed(room)) room.awaitedProbe = probe();
     }
+    if (presence.nowNanos() - probedNanos >= PROBE_NANOS) probe();
     if (silentNanos() >= LOST_NANOS) List.copyOf(rooms).forEach(this::update);
   }
 
-  private static boolean wasMissedBy(long nanos, Joined room) {
-    return room.missedNanos.isPresent() && nanos - room.missedNanos.getAsLong() >= MISSED_NANOS;
+  private int probe() {
+    probedNanos = presence.nowNanos();
+    lastProbe++;
+    requireNonNull(connection).wire.probe();
+    return lastProbe;
+  }
+
+  private boolean isMissed(Joined room) {
+    return room.missedNanos.isPresent()
+        && presence.nowNanos() - room.missedNanos.getAsLong() >= MISSED_NANOS;
   }
 
   private static boolean hasRoster(Topic topic) {
@@ -322,6 +346,7 @@ public final class Attendee {
   private void arriveAgain(Joined room) {
     room.arrival = presence.nextArrival();
     room.hasGivenWay = false;
+    room.awaitedProbe = 0;
     if (!(room.tab instanceof Tab tab)) return;
     tab.arrival = room.arrival;
     tab.room.notes.noteChange(tab.room);

@@ -22,6 +22,7 @@ import lantern.base.presence.StoredRoster;
 import lantern.base.presence.StoredRoster.Handover;
 import lantern.base.presence.StoredRoster.Listed;
 import lantern.replication.rooms.TabEntry.Listing;
+import org.jspecify.annotations.Nullable;
 
 /** One room's members, with one entry for each tab. */
 final class Roster {
@@ -30,8 +31,8 @@ final class Roster {
 
   private static final int MAX_STORED_ENDED = 4 * MAX_LISTED;
 
-  private record Held(int count, List<Member> members) {
-    static final Held NONE = new Held(0, List.of());
+  private record Held(NoteSender sender, int count, List<Member> members) {
+    static final Held NONE = new Held(new NoteSender(0), 0, List.of());
   }
 
   /** By name, so that a tab's return changes nothing. */
@@ -49,12 +50,7 @@ final class Roster {
   // From the last leader's roster.
   private Set<Long> endedBefore = Set.of();
   private long endedBeforeExpiryNanos;
-  private long inheritedCount;
-
-  /** So many of a large room's inherited count have had no sender speak for them. */
-  private long unheard;
-
-  private long unheardExpiryNanos;
+  private @Nullable InheritedCount inheritedCount;
 
   static long bytesOf(int chars) {
     return chars == 0 ? 0 : ENTRY_BYTES + 2L * chars;
@@ -94,7 +90,7 @@ final class Roster {
     for (Member it : before.members) change(it.name(), tab -> tab.withdraw(sender, nowNanos));
     unnamed += (count - members.size()) - (before.count - before.members.size());
     if (count == 0) bySender.remove(sender.id);
-    else bySender.put(sender.id, new Held(count, members));
+    else bySender.put(sender.id, new Held(sender, count, members));
   }
 
   /**
@@ -118,8 +114,7 @@ final class Roster {
         change(it.name(), tab -> tab.inherit(new Listing(it.rest(), expiry.next(), SLACK_NANOS)));
       }
     } else {
-      inheritedCount = stored.count();
-      unheardExpiryNanos = expiry.next();
+      inheritedCount = new InheritedCount(stored.count(), handover.lastsSeconds(), workedNanos);
     }
   }
 
@@ -143,18 +138,19 @@ final class Roster {
       holdsUntilNanos = Math.min(holdsUntilNanos, tab.holdsUntilNanos(nowNanos));
       if (tab.isEmpty()) all.remove();
     }
-    countUnheard(nowNanos);
+    var stays = new TreeMap<Long, Long>();
+    countUnnamed(stays, nowNanos);
+    countUnheard(stays, nowNanos);
 
     endedBefore.stream().sorted().forEach(ended::add);
     var endedToStore = ended.stream().limit(MAX_STORED_ENDED).sorted().toList();
-    long count = members.size() + unnamed + unheard;
+    long count = members.size() + stays.values().stream().mapToLong(it -> it).sum();
     if (count == members.size() && count <= MAX_LISTED) {
       return new StoredRoster(count, members, new Handover(term, zeroMillis, lasts, endedToStore));
     }
-    long seconds =
-        storedSeconds(unheard > 0 ? unheardExpiryNanos - nowNanos : STAY_NANOS, SLACK_NANOS);
+    lasts.forEach(seconds -> stays.merge(seconds, 1L, Long::sum));
     return new StoredRoster(
-        count, null, new Handover(term, zeroMillis, List.of(seconds), endedToStore));
+        count, null, new Handover(term, zeroMillis, InheritedCount.encode(stays), endedToStore));
   }
 
   private void change(String name, Consumer<TabEntry> step) {
@@ -169,14 +165,26 @@ final class Roster {
     unpaidBytes += bytesOf(tab.unpaidChars(name));
   }
 
-  private void countUnheard(long nowNanos) {
-    if (inheritedCount > 0) unheard = Math.max(0, inheritedCount - roughCount());
-    inheritedCount = 0;
-    if (nowNanos >= unheardExpiryNanos) unheard = 0;
-    if (unheard == 0) return;
-    isFading = true;
+  private void countUnnamed(Map<Long, Long> stays, long nowNanos) {
+    for (Held it : bySender.values()) {
+      if (it.count > it.members.size())
+        addStay(stays, it.sender.lapseNanos(), it.count - it.members.size(), nowNanos);
+    }
+  }
+
+  private void countUnheard(Map<Long, Long> stays, long nowNanos) {
+    if (inheritedCount == null) return;
+    var unheard = inheritedCount.unheard(roughCount(), nowNanos);
+    unheard.forEach((expiryNanos, count) -> addStay(stays, expiryNanos, count, nowNanos));
+    if (unheard.isEmpty()) inheritedCount = null;
+    else isFading = true;
+  }
+
+  /** Adds to how many stay for each number of seconds. */
+  private void addStay(Map<Long, Long> stays, long expiryNanos, long count, long nowNanos) {
+    stays.merge(storedSeconds(expiryNanos - nowNanos, SLACK_NANOS), count, Long::sum);
     holdsUntilNanos =
-        Math.min(holdsUntilNanos, TabEntry.nextStep(unheardExpiryNanos, SLACK_NANOS, nowNanos));
+        Math.min(holdsUntilNanos, TabEntry.nextStep(expiryNanos, SLACK_NANOS, nowNanos));
   }
 
   /**

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.base.topic.Topic;
 import lantern.edge.presence.Attendee;
@@ -68,6 +69,65 @@ class TabVersionsTest {
     world.runFor(ofMillis(600));
     assertEquals(1, ana.count);
     gathering.requireRightWithin(ofSeconds(4));
+  }
+
+  @Test
+  void latePacketsOfAnAbandonedConnectionBringNoTabBack() {
+    open(Settings.of(3));
+    Guest bob = join(leader());
+    var arrive = bob.abandonFor(follower());
+    world.runFor(ofSeconds(2));
+    bob.leave();
+    world.runFor(ofSeconds(5));
+
+    arrive.run();
+
+    anaCounts(1, ofSeconds(10));
+  }
+
+  @Test
+  void norDoTheyTakeItsStateBack() {
+    open(Settings.of(3));
+    var host = follower();
+    Guest bob = join(host);
+    var arrive = bob.abandonFor(host);
+    bob.changeState();
+    gathering.requireRightWithin(ofSeconds(5));
+
+    arrive.run();
+
+    world.runFor(ofSeconds(3));
+    assertEquals(2, ana.states.get(bob.user));
+  }
+
+  @Test
+  void aLargeRoomCountsThoseOnceWhoseSenderANewLeaderHearsLate() {
+    open(Settings.of(3));
+    var gateway = world.addGateway(room.home());
+    for (int i = 0; i < 60; i++) gathering.join(room, List.of(gateway));
+    gathering.requireRightWithin(ofSeconds(10));
+    var heal = world.cut(List.of(gateway), world.machines);
+    leader().kill();
+    anaCounts(61, ofSeconds(8));
+    heal.run();
+    anaCounts(61, ofSeconds(30));
+  }
+
+  @Test
+  void anElectionLengthensNoStayInALargeRoom() {
+    open(Settings.of(3));
+    var gateway = world.addGateway(room.home());
+    var gone = Stream.generate(() -> gathering.join(room, List.of(gateway))).limit(60).toList();
+    Guest bob = join(leader());
+    gone.forEach(it -> it.vanish(true));
+    gateway.kill(true);
+    world.runFor(ofSeconds(22));
+
+    bob.vanish(true);
+    leader().kill();
+
+    world.runFor(ofSeconds(40 - 22));
+    anaCounts(2, ofSeconds(9));
   }
 
   @Test

@@ -1,0 +1,17 @@
+# A large room is miscounted after an election
+
+**Found by** a model testing presence under faults, in two ways. A 7 s cut across an election made a room of 60 count 90 for 23 s. And an election 24 s after a gateway died kept its members in the count for 54 s, where 40 are promised.
+
+**Cause.** A new leader worked out once how many of the stored count it had not heard of, so a late sender was added on top. The stored count also gave everyone 30 s, however long their senders had been silent.
+
+**Fix.** The unheard are counted again at each write, and only ever fall. The handover says how many members have each length of stay. A leader of 0.8.0 reads the first number, which is the longest.
+
+**Not chosen.** Storing only the shortest stay. The dead leader's own members would then be dropped early, though they are about to return.
+
+**Wrong guess.** The second test first passed without the fix, since a helper in it waited until the roster was right.
+
+**Test.** `TabVersionsTest.aLargeRoomCountsThoseOnceWhoseSenderANewLeaderHearsLate` and `anElectionLengthensNoStayInALargeRoom`, and a mutant.
+
+**Cost.** A large room is stored again every 5 s while one of its senders is silent.
+
+**What is left.** A sender with over 50 members names none, so the leader cannot know that some of them are lost already.
