@@ -61,7 +61,8 @@ final class Homecomings implements Watcher {
   /** The guide's step for a raised life while every other region is down, or waits too. */
   private void beginIfNobodyCanConfirm() {
     if (firstLost == null) return;
-    if (world.machines.stream().noneMatch(it -> it.isUp() && it.process.replica.fence().mayBegin())) {
+    if (world.machines.stream()
+        .noneMatch(it -> it.isUp() && it.process.replica.fence().mayBegin())) {
       world.count("homes begun with nobody to confirm them");
       world.orders.give(Orders.Kind.UNCONFIRMED, world.in(firstLost));
     }

@@ -347,7 +347,7 @@ final class LaneRelay implements Children.Host {
     if (!Objects.equals(formerPuller, succession.puller())) children.announce();
     standIn.review(isTakenIn() && !hasDuty() ? peers.puller() : null, localLane.position());
     if (localLane.isHome()) {
-      boolean wanted = context.home().wantsCatchUp(localLane.id());
+      boolean wanted = !isFenced && context.home().wantsCatchUp(localLane.id());
       copier.follow(wanted ? copier.aheadOrPresent(donors()) : null, nowNanos);
     } else if (isKept()) {
       intake.tick(peers, succession.turn(), nowNanos);

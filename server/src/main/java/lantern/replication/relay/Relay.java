@@ -272,7 +272,10 @@ public final class Relay implements Endpoint, Wan.Listener {
     return false;
   }
 
-  /** A fenced replica hears nobody, but is no side of a split, so it claims no lane. */
+  /**
+   * A fenced replica hears nobody, but is no side of a split, so it claims no lane. It also drops
+   * what it was copying into its own.
+   */
   public void setFenced(boolean isFenced) {
     this.isFenced = isFenced;
   }
