@@ -23,7 +23,7 @@ One check is new: a replica that knows of a life passes no publish to an earlier
 ## Two corrections to the simulator
 
 - It dropped a datagram only if the receiver refused the sender. A real session ends when either side closes its link, so a region seemed to send pieces to a machine that it refused.
-- Neighbours whose files give them different lives have no link. The count of pullers now takes that for a cut.
+- Two listed machines have no link while a raised number has yet to reach them both. The judges of pullers and second copies now take that for a cut.
 
 ## The testers' scripts
 

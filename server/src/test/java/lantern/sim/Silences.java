@@ -190,13 +190,13 @@ final class Silences {
         var path = world.wires.path(from, to);
         boolean isFaulty =
             path.cuts > 0
+                || areAtOdds(from, to)
                 || path.loss > 0
                 || path.extraNanos > 0
                 || isFull(path.bottleneck)
                 || isFull(path.egress);
         if (from.region.equals(to.region)) {
-          if (isFaulty || isAway || areOfTwoLives(from, to))
-            troubledAtNanos[regionOf(from)] = nowNanos;
+          if (isFaulty || isAway) troubledAtNanos[regionOf(from)] = nowNanos;
         } else {
           if (isAway && process != null) sentDatagram(from, to);
           if (isFaulty)
@@ -246,13 +246,10 @@ final class Silences {
     return world.time.nowNanos() + LEASE_NANOS + back.delayNanos + back.extraNanos;
   }
 
-  /** Listed neighbours have no link while their config files have given them different numbers. */
-  private static boolean areOfTwoLives(Machine one, Machine other) {
-    return one.isUp()
-        && other.isUp()
-        && !one.isOld
-        && !other.isOld
-        && one.process.life() != other.process.life();
+  /** Two listed machines have no link while a raised number has yet to reach them both. */
+  private static boolean areAtOdds(Machine one, Machine other) {
+    if (!one.isUp() || !other.isUp() || one.isOld || other.isOld) return false;
+    return one.process.shuns(other.process) || other.process.shuns(one.process);
   }
 
   private static boolean isFull(SharedCap cap) {
