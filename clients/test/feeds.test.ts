@@ -4,7 +4,7 @@ import { deepEqual, equal, match, ok, rejects } from 'node:assert/strict';
 import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
-import { Lantern, Publisher } from 'lantern-client';
+import { Lantern, Publisher, type Subscription } from 'lantern-client';
 import WebSocket from 'ws';
 import { range } from '../typescript/test/fakes.ts';
 import { Cluster, LAUNCHER, ROOT, signToken, until } from './cluster.ts';
@@ -122,6 +122,37 @@ test("the guide's indexer reloads at its start and at a reset, and adds each eve
   await publisher.reset('lisbon/acme/new');
   await until('it has both', () => calls.length === 3);
   deepEqual(calls, ['reload lisbon/acme/*', 'add lisbon/acme/new 1', 'reload lisbon/acme/new']);
+});
+
+test("the guide's indexer stores no cursor before the work that precedes it", async (t) => {
+  const { index } = await import(
+    `data:text/javascript,${encodeURIComponent(cluster.example(PAGE, 'index.mjs'))}`
+  );
+  await turn('lisbon/acme/*');
+  const addresses = cluster.addresses('lisbon');
+  const lantern = new Lantern({ addresses, token: cluster.token(600), WebSocket, onError() {} });
+  t.after(() => lantern.close());
+  const readers: Subscription[] = [];
+  const feed: Lantern['feed'] = (name, options) => {
+    readers.push(lantern.feed(name, options));
+    return readers.at(-1) as Subscription;
+  };
+  const added: number[] = [];
+  let endReload: (() => void) | undefined;
+  const reload = () => new Promise<void>((resolve) => (endReload = resolve));
+  index({ feed }, { reload, add: async (_: string, seq: number) => added.push(seq) });
+  await until('it reloads', () => endReload);
+
+  const start = readers[0]?.cursor;
+  await publisher.publish('lisbon/acme/slow', 0);
+  await until('that has been delivered', () => readers[0]?.cursor !== start);
+  deepEqual(added, []);
+
+  // More than it holds, so that it leaves the rest in Lantern.
+  await Promise.all(range(10_500).map((n) => publisher.publish('lisbon/acme/slow', n)));
+  endReload?.();
+  await until('it has them all', () => added.length >= 10_501);
+  deepEqual(added, range(10_501));
 });
 
 test("the guide's hook finds new boards, and loads again after a reset or a switch", async (t) => {
