@@ -34,6 +34,20 @@ test("the manual's backend follows its database's name, even if the relays stay 
   await until('it has left the old primary', () => hasFollowed(backend));
 });
 
+test("the manual's backend outlives a restart of its database", async (t) => {
+  rig.startRelay(t, { pulseUrl: null });
+  await rig.heartbeat();
+  const backend = rig.recipe.withPulse(new pg.Pool({ connectionString: rig.postgres.url }));
+  t.after(() => backend.end());
+  await until('a connection is idle', () => backend.idleCount > 0);
+
+  await rig.postgres.stop();
+  await until('the pool has lost it', () => backend.idleCount === 0);
+  await rig.postgres.start();
+
+  await backend.query('select lantern_pulse()');
+});
+
 test("a pulse on connections with no lifetime, as in 0.6.0's manual, follows the relays", async (t) => {
   const topic = 'lisbon/pulse/board';
   const url = await rig.postgres.namedUrl(t);
