@@ -1,6 +1,6 @@
 // What a relay does not know counts as late.
 
-import { equal, match, ok } from 'node:assert/strict';
+import { deepEqual, equal, match, ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { answers, Cluster, end, freePort, until } from './cluster.ts';
@@ -44,6 +44,27 @@ test('finds a row that an ORM gave no txid or an old one, with no scan of the wh
       insert into outbox values ('${topic}', ${seq}, '{"card": "a", "column": "${seq}"}', ${txid})`);
     await rig.agree(pages, 'live', soon);
   }
+});
+
+test('a heartbeat names a late board, and the feeds that show it', async (t) => {
+  const topic = 'lisbon/held/board';
+  const gate = await Gate.before(t, rig.postgres.url);
+  rig.startRelay(t, { url: gate.url, pulseUrl: rig.postgres.url });
+  await rig.heartbeat();
+  gate.hold(READ);
+  await rig.edit(topic);
+  let late: number[] | undefined;
+  rig.connect(t, 'lisbon').subscribe<{ late?: number[] }>('lisbon/_outbox/postgres', {
+    onEvent: ({ data }) => (late = data.late),
+    onReset() {},
+  });
+  await until('it is late', () => late?.length);
+
+  const hash = (name: string) =>
+    [...name].reduce((sum, char) => (Math.imul(sum, 31) + char.charCodeAt(0)) | 0, 0);
+  deepEqual(late, [topic, 'lisbon/*', 'lisbon/held/*'].map(hash));
+  gate.release(READ);
+  await rig.drained();
 });
 
 test('looks for restored rows in a new generation, however slow its last scan was', async (t) => {

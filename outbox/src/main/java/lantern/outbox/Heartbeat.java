@@ -6,9 +6,12 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import lantern.base.topic.Feed;
 import lantern.client.Event;
 import lantern.client.PublishException;
 import lantern.client.Receipt;
@@ -262,7 +265,18 @@ final class Heartbeat {
             beat.generation(),
             beat.run(),
             longest == null ? "null" : Long.toString(longest.toMillis()),
-            topics == null ? "" : ",\"late\":" + topics.stream().map(String::hashCode).toList(),
+            topics == null ? "" : ",\"late\":" + hashesOf(topics),
             standbys.sinceLastEdit().compareTo(QUIET_AFTER) >= 0 ? ",\"quiet\":true" : "");
+  }
+
+  /** A feed is late if any of its boards is. */
+  private static List<Integer> hashesOf(List<String> boards) {
+    var names = new LinkedHashSet<>(boards);
+    for (var board : boards) {
+      var segments = board.split("/", 3);
+      names.add(new Feed(segments[0]).name());
+      if (segments.length == 3) names.add(new Feed(segments[0] + "/" + segments[1]).name());
+    }
+    return names.stream().map(String::hashCode).toList();
   }
 }
