@@ -8,7 +8,7 @@ import { spec } from 'node:test/reporters';
 /** The files that take minutes, longest first. The others follow by name. */
 const LONGEST = `held-bytes outbox-mistakes outbox outbox-migrations restores guides load-generator
   rollout support-doubts outbox-clocks forming outbox-owners install outbox-lag console seals
-  residency outbox-moves outbox-strangers keeping outbox-deletions browser random-restores
+  residency outbox-moves outbox-strangers keeping outbox-deletions outbox-resets browser random-restores
   outbox-recipe change-log revoking cluster api stale-snapshots outbox-rights`.split(/\s+/);
 
 const rank = (file: string) =>

@@ -120,6 +120,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A topic has an owner](topic-owners.md)
 - [The application's part: a pulse and a checksum](pulse-and-checksum.md)
 - [Requests that arrive late](requests-that-arrive-late.md)
+- [Bounded resets in the outbox](bounded-resets.md)
 - [What an outbox relay has not seen counts as late](outbox-coverage.md)
 - [Last resorts for what the outbox cannot see](outbox-last-resorts.md)
 - [A page may be `live` behind its topic](snapshots-newer-than-their-topic.md)

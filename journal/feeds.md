@@ -61,7 +61,7 @@ To reset a board, the relay replaced all its waiting rows with the reset. It now
 
 - A reset after the edits too would hide them from the topic's own readers, as before. It would also cost each page a second reload.
 - A row that was stored but not yet deleted is sent again under its new number. A row's key holds its generation, so the relay cannot tell.
-- It keeps 1,000 rows of a board. Each bad row renumbers the rest, so the work is quadratic in that bound.
+- It keeps 1,000 rows of a board. Each bad row renumbered the rest, until [resets were bounded](bounded-resets.md).
 - A deleted board's rows go in the deleting transaction, to free their numbers. The feed shows only its reset.
 
 `outbox.test.ts` failed three cases while five files shared three cores, each by its limit of 60 s. The first drains 120,000 rows and resets no board. Alone, it took 20 s and all passed.

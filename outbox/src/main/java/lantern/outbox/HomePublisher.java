@@ -27,7 +27,7 @@ import lantern.outbox.Resets.Request;
 final class HomePublisher {
   private static final System.Logger LOG = System.getLogger(HomePublisher.class.getName());
   private static final Duration AWAIT_HEARTBEAT = Duration.ofMillis(100);
-  private static final Set<String> BAD_DATA = Set.of("too_large", "bad_request");
+  private static final Set<String> BAD_DATA = Set.of(Failure.UNFIT, "too_large", "bad_request");
   private static final Set<String> REFUSED =
       Set.of("forbidden", "bad_topic", "bad_request", TooEarly.CODE);
   private static final Set<String> BUSY = Set.of("overloaded", "outcome_unknown", "timeout");
@@ -128,9 +128,14 @@ final class HomePublisher {
   private Map<String, Failure> publish(List<Row> rows, Publisher publisher) throws SQLException {
     var failures = new HashMap<String, Failure>();
     var receipts = new LinkedHashMap<Row, CompletableFuture<Receipt>>();
+    var unsent = new HashMap<String, Failure>();
     for (var row : rows) {
-      if (row.isFenced()) failures.putIfAbsent(row.topic(), new Failure(row, "fenced", "", 0));
-      if (!failures.containsKey(row.topic())) receipts.put(row, offer(row, publisher));
+      // Those behind a row that is not sent could only be refused, at the cost of the token's
+      // limit.
+      if (unsent.containsKey(row.topic())) continue;
+      if (row.isFenced()) unsent.put(row.topic(), new Failure(row, "fenced", "", 0));
+      else if (!permits.fits(row)) unsent.put(row.topic(), Failure.unfit(row));
+      else receipts.put(row, row.publish(publisher));
     }
     var stored = new ArrayList<Row>();
     receipts.forEach(
@@ -142,15 +147,10 @@ final class HomePublisher {
             failures.putIfAbsent(row.topic(), Failure.of(row, e));
           }
         });
+    unsent.forEach(failures::putIfAbsent);
     if (!stored.isEmpty()) database.change(sql -> Rows.delete(sql, stored));
     published.addAndGet(stored.size());
     return failures;
-  }
-
-  private CompletableFuture<Receipt> offer(Row row, Publisher publisher) {
-    return !row.isReset() && permits.isOverLimit(row.data())
-        ? CompletableFuture.failedFuture(new IllegalArgumentException("it is over bytes_per_s"))
-        : row.publish(publisher);
   }
 
   private void settle(List<Turn> turns, Rows.Read read, Map<String, Failure> failures) {
@@ -183,11 +183,14 @@ final class HomePublisher {
     /** The board is being edited here, so its reset takes the topic over. */
     private static final String OTHER_OWNER = "other_owner";
 
+    private static final String UNFIT = "unfit";
+
+    static Failure unfit(Row row) {
+      return new Failure(row, UNFIT, "data that is too large, too deep or ahead of its board", 0);
+    }
+
     static Failure of(Row row, CompletionException failure) {
-      if (!(failure.getCause() instanceof PublishException e)) {
-        return new Failure(
-            row, "too_large", "data that is too large, too deep or ahead of its board", 0);
-      }
+      if (!(failure.getCause() instanceof PublishException e)) return unfit(row);
       boolean hasOtherOwner = e.code().equals("forbidden") && e.head().isPresent();
       var code = hasOtherOwner ? OTHER_OWNER : TooEarly.codeOf(e);
       return new Failure(row, code, TooEarly.messageOf(e), e.head().orElse(0));
@@ -208,9 +211,10 @@ final class HomePublisher {
     Request reset() {
       var cause = row.isFenced() || row.seq() == 0 ? null : "row " + row.seq() + " met " + message;
       if (row.seq() < 0 && row.seq() > Row.LEFT) cause = "it changed with no event";
-      long used = Math.max(head, row.numberToPass());
-      return new Request(
-          row.topic(), row.withoutData(), hasBadData(), Math.max(used, row.generation()), cause);
+      if (row.seq() < 0 && row.data().equals(Sieve.MARK)) cause = "some of its rows were dropped";
+      long used = Math.max(Math.max(head, row.numberToPass()), row.generation());
+      var refused = hasBadData() && code.equals("too_large") ? DataSize.of(row.data()) : null;
+      return new Request(row.topic(), row.withoutData(), hasBadData(), refused, used, cause);
     }
   }
 }

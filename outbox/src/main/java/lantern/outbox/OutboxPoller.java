@@ -75,7 +75,7 @@ public final class OutboxPoller {
     this.publishers = Publishers.of(builder);
     this.permits = permits;
     this.pulse = pulse;
-    this.resets = new Resets(database, topic -> backlogOf(topic).wake(topic));
+    this.resets = new Resets(database, permits, topic -> backlogOf(topic).wake(topic));
     this.loops =
         List.of(
             new Loop("list the cluster's homes", this::findHomes),
@@ -83,6 +83,7 @@ public final class OutboxPoller {
             new Loop("vouch for the tables", this::setUp),
             new Loop("read new rows", this::poll),
             new Loop("read the outbox", this::scanAll),
+            new Loop("sift the rows of boards to reset", resets.sieve::step),
             new Loop("reset boards", resets::work));
   }
 

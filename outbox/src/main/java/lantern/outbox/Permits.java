@@ -1,13 +1,10 @@
 package lantern.outbox;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import java.text.ParseException;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import lantern.base.access.Grant;
 import lantern.base.topic.Topic;
 
@@ -17,10 +14,6 @@ import lantern.base.topic.Topic;
  * sent: Lantern decides.
  */
 public final class Permits {
-  /** Lantern does not count the spaces between a value's parts. */
-  private static final Pattern STRING_OR_SPACE =
-      Pattern.compile("(\"[^\"\\\\]*+(?:\\\\.[^\"\\\\]*+)*+\")|\\s");
-
   private record Read(String token, Grant grant, double eventsPerSecond, double bytesPerSecond) {}
 
   private volatile Read last = unlimited("");
@@ -57,11 +50,10 @@ public final class Permits {
     return last.eventsPerSecond();
   }
 
-  /** Lantern never takes more than a second's worth at once. A character is at most 3 bytes. */
-  boolean isOverLimit(String data) {
-    double limit = last.bytesPerSecond();
-    return 3.0 * data.length() > limit
-        && STRING_OR_SPACE.matcher(data).replaceAll("$1").getBytes(UTF_8).length > limit;
+  /** Whether Lantern would take the row's data from this token. */
+  boolean fits(Row row) {
+    return row.isReset()
+        || (!row.data().isEmpty() && DataSize.of(row.data()).fits(last.bytesPerSecond()));
   }
 
   /** A token that cannot be read sets no topic apart from the others. */

@@ -20,7 +20,9 @@ import lantern.client.Receipt;
  * @param source the last heartbeat of the database that it was read from
  */
 record Row(String topic, long seq, String data, String xmin, Beat source) {
-  /** The data of a deleted board's row once {@link Resets} has numbered it, for SQL and Java. */
+  /**
+   * The data of a deleted board's row once {@link Renumbering} has numbered it, for SQL and Java.
+   */
   static final String GONE = "^[{]\"lantern_gone\": ([0-9]{1,15})[}]$";
 
   /**

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * so all but {@link #scanAll} go by index to the rows that they want.
  */
 final class Rows {
-  private static final int READ_MAX_ROWS = 4_000;
+  static final int READ_MAX_ROWS = 4_000;
   private static final int FIRST_FETCH_ROWS = 16;
   private static final int SCAN_FETCH_ROWS = 2_000;
 
@@ -128,8 +128,9 @@ final class Rows {
     return onFound(sql, rows, "select topic from found");
   }
 
-  static void delete(Sql sql, Collection<Row> rows) throws SQLException {
-    onFound(
+  /** Returns the topic of each row that it deleted. */
+  static List<String> delete(Sql sql, Collection<Row> rows) throws SQLException {
+    return onFound(
         sql,
         rows,
         """

@@ -20,7 +20,7 @@ final class Schema {
       """
       explain update boards set seq = seq where false and topic is null;
       explain insert into outbox (topic, seq, data) select topic, seq, data from outbox limit 0;
-      explain delete from outbox where false; select from outbox where false for update""";
+      explain delete from outbox where false; explain update outbox set seq = seq where false""";
 
   private static final String MISTAKES =
       """
