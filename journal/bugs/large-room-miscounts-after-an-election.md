@@ -12,6 +12,6 @@
 
 **Test.** `TabVersionsTest.aLargeRoomCountsThoseOnceWhoseSenderANewLeaderHearsLate` and `anElectionLengthensNoStayInALargeRoom`, and a mutant.
 
-**Cost.** A large room is stored again every 5 s while one of its senders is silent.
+**Cost.** A large room is stored again every 5 s while one of its senders is silent. A room that falls to 50 just after an election names its members at once, and so drops the count of those who have yet to return. The judge showed that: it had given a small count with no names.
 
 **What is left.** A sender with over 50 members names none, so the leader cannot know that some of them are lost already.

@@ -140,7 +140,7 @@ final class Roster {
     }
     var stays = new TreeMap<Long, Long>();
     countUnnamed(stays, nowNanos);
-    countUnheard(stays, nowNanos);
+    countUnheard(members.size() + unnamed, stays, nowNanos);
 
     endedBefore.stream().sorted().forEach(ended::add);
     var endedToStore = ended.stream().limit(MAX_STORED_ENDED).sorted().toList();
@@ -172,12 +172,17 @@ final class Roster {
     }
   }
 
-  private void countUnheard(Map<Long, Long> stays, long nowNanos) {
+  /** A small room names all whom it counts, and nobody knows the names of the unheard. */
+  private void countUnheard(long heard, Map<Long, Long> stays, long nowNanos) {
     if (inheritedCount == null) return;
     var unheard = inheritedCount.unheard(roughCount(), nowNanos);
-    unheard.forEach((expiryNanos, count) -> addStay(stays, expiryNanos, count, nowNanos));
-    if (unheard.isEmpty()) inheritedCount = null;
-    else isFading = true;
+    long total = heard + unheard.values().stream().mapToLong(it -> it).sum();
+    if (unheard.isEmpty() || total <= MAX_LISTED) {
+      inheritedCount = null;
+    } else {
+      unheard.forEach((expiryNanos, count) -> addStay(stays, expiryNanos, count, nowNanos));
+      isFading = true;
+    }
   }
 
   /** Adds to how many stay for each number of seconds. */

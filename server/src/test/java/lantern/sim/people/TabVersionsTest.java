@@ -116,18 +116,29 @@ class TabVersionsTest {
   @Test
   void anElectionLengthensNoStayInALargeRoom() {
     open(Settings.of(3));
+    for (int i = 0; i < 55; i++) gathering.join(room, List.of(world.gateways.getFirst()));
+    loseSixtyAndThenTheLeader();
+    anaCounts(57, ofSeconds(9)); // The leader's own member may yet return.
+  }
+
+  @Test
+  void aRoomThatIsThenSmallNamesItsMembers() {
+    open(Settings.of(3));
+    loseSixtyAndThenTheLeader();
+    assertEquals(Set.of(ana.user), ana.states.keySet());
+  }
+
+  /** Returns 40 s after the sixty have gone. */
+  private void loseSixtyAndThenTheLeader() {
     var gateway = world.addGateway(room.home());
     var gone = Stream.generate(() -> gathering.join(room, List.of(gateway))).limit(60).toList();
     Guest bob = join(leader());
     gone.forEach(it -> it.vanish(true));
     gateway.kill(true);
     world.runFor(ofSeconds(22));
-
     bob.vanish(true);
     leader().kill();
-
-    world.runFor(ofSeconds(40 - 22));
-    anaCounts(2, ofSeconds(9));
+    world.runFor(ofSeconds(18));
   }
 
   @Test
