@@ -149,8 +149,11 @@ export class Machines {
   run(words: string, env = {}): Promise<{ code: number; text: string }> {
     const args = (words.includes('--config') ? words : `${words} --config lantern.yaml`).split(' ');
     return new Promise((resolve) =>
-      execFile(this.launcher, args, { cwd: this.folder, env: { ...ENV, ...env } }, (error, out, err) =>
-        resolve({ code: Number(error?.code ?? 0), text: out + err }),
+      execFile(
+        this.launcher,
+        args,
+        { cwd: this.folder, env: { ...ENV, ...env } },
+        (error, out, err) => resolve({ code: Number(error?.code ?? 0), text: out + err }),
       ),
     );
   }
