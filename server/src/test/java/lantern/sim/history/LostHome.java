@@ -32,7 +32,11 @@ abstract class LostHome {
   Topic topic;
 
   void create(Integer... replicas) {
-    world = new World(Settings.of(replicas), 1);
+    create(Settings.of(replicas));
+  }
+
+  void create(Settings settings) {
+    world = new World(settings, 1);
     Seeds.showProductLog(world);
     world.settle();
     old = world.in(0);

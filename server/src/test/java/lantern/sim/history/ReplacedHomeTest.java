@@ -21,6 +21,7 @@ import lantern.sim.GatewayHost;
 import lantern.sim.Host;
 import lantern.sim.Machine;
 import lantern.sim.Replacement;
+import lantern.sim.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +84,33 @@ class ReplacedHomeTest extends LostHome {
     wake.run();
 
     assertFencedInTime(old);
+  }
+
+  /** Its disk is slow, so entries that it has copied from a neighbour wait in memory. */
+  @Test
+  void oneThatIsCatchingUpCommitsNoMore() {
+    for (int millis : List.of(5, 7, 11, 13, 17, 19)) {
+      create(new Settings(List.of(3, 1), 2, Settings.of().retention(), true, true, false));
+      var behind = old.getLast().kill();
+      world.isolate(old);
+      store(old.getFirst());
+      for (int i = 0; i < 400; i++)
+        world.publish(old.getFirst(), List.of(world.author.noise(topic, 5_000)));
+      replace(true);
+      behind.syncNanos = ofMillis(millis).toNanos();
+      long first = endOfLog(behind.start());
+      world.runUntil("it copies", () -> endOfLog(behind) != first);
+
+      behind.ownFile = world.topology;
+      behind.relist();
+      world.time.run(PROMISED.toNanos(), () -> isFenced(behind));
+      long before = endOfLog(behind);
+      world.runFor(PROMISED);
+
+      assertEquals(before, endOfLog(behind));
+      assertNotEquals(before, endOfLog(old.getFirst()));
+      world.close();
+    }
   }
 
   @Test

@@ -218,11 +218,7 @@ class RestoredLifeTest extends LostHome {
   void soDoOldFoldersThatHaveBegunANewEpoch() {
     create(3, 1);
     var fresh = loseAndReplace(true).fresh;
-    world.isolate(old);
-    old.forEach(it -> it.revert(it.snapshot()));
-    old.forEach(Machine::start);
-    store(old.getFirst());
-    var images = old.stream().map(it -> it.kill().snapshot()).toList();
+    var images = imagesInANewEpoch();
     fresh.forEach(Machine::cutPower);
 
     for (int i = 0; i < fresh.size(); i++) fresh.get(i).restoreBlocks(images.get(i)).start();
@@ -237,11 +233,7 @@ class RestoredLifeTest extends LostHome {
   void oldFoldersBesideANewMachineNeverLead() {
     create(3, 1);
     var fresh = loseAndReplace(true).fresh;
-    world.isolate(old);
-    old.forEach(it -> it.revert(it.snapshot()));
-    old.forEach(Machine::start);
-    store(old.getFirst());
-    var images = old.stream().map(it -> it.kill().snapshot()).toList();
+    var images = imagesInANewEpoch();
 
     fresh.forEach(Machine::kill);
     var reverted = fresh.subList(0, 2);
@@ -251,5 +243,13 @@ class RestoredLifeTest extends LostHome {
 
     assertNothingIsStoredThrough(reverted.getFirst());
     assertFencedInTime(reverted);
+  }
+
+  private List<Machine.Snapshot> imagesInANewEpoch() {
+    world.isolate(old);
+    old.forEach(it -> it.revert(it.snapshot()));
+    old.forEach(Machine::start);
+    store(old.getFirst());
+    return old.stream().map(it -> it.kill().snapshot()).toList();
   }
 }
