@@ -13,7 +13,8 @@ final class Slowness {
   /** Half a core in two takes 0.6 s to prove, and a single pause must be about 250 ms. */
   private static final long CLEARLY_STARVED_NANOS = MILLISECONDS.toNanos(100);
 
-  private static final long STARVED_FOR_NANOS = MILLISECONDS.toNanos(100);
+  /** Longer than a beat, so that a neighbour which was starved at the same moment has said so. */
+  private static final long STARVED_FOR_NANOS = MILLISECONDS.toNanos(150);
 
   /** More than cold code, a marking cycle or a backlog makes work wait. */
   private static final Limit OVERWORKED = new Limit(3, MILLISECONDS.toNanos(200));
