@@ -14,6 +14,8 @@
   </modules>
 
   <properties>
+    <!-- Main sets the locale of every command. -->
+    <lint.locale>OFF</lint.locale>
     <!-- Lantern's version. npm needs a copy in package.json, which scripts/check-release compares. -->
     <revision>0.8.0-dev</revision>
     <!-- Stages that run side by side each compile into a folder of their own. -->
@@ -107,7 +109,7 @@
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR ${lint.options}</arg>
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -Xep:DefaultLocale:${lint.locale} ${lint.options}</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>2.53.0</version></path>

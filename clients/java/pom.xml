@@ -10,6 +10,8 @@
   <properties>
     <!-- The first release with virtual threads: applications need not be as new as the server. -->
     <maven.compiler.release>21</maven.compiler.release>
+    <!-- The library runs in the application's locale, so no call may depend on that. -->
+    <lint.locale>ERROR</lint.locale>
   </properties>
 
   <dependencies>

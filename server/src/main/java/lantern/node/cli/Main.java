@@ -8,6 +8,7 @@ import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.function.Function;
@@ -58,6 +59,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Configs, SQL and paths are formatted too, and some locales have digits of their own.
+    Locale.setDefault(Locale.ROOT);
     Logs.install();
     System.exit(commandLine().execute(args));
   }
