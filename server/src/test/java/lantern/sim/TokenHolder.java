@@ -76,7 +76,7 @@ public final class TokenHolder implements Outlet {
   }
 
   private void guard() {
-    pass = revoker.portOf(process).revocations().guard(id, session, _ -> revoked());
+    pass = revoker.portOf(process).revocations().guard(id, session, () -> {}, _ -> revoked());
   }
 
   public void disconnect() {

@@ -133,6 +133,11 @@ final class TokenClaims {
     return new Accepted(grant, user);
   }
 
+  /** It counts as undated only because it came early. */
+  static boolean awaitsItsDate(TokenId id, Map<String, Object> claims) {
+    return id.isUndated() && issuedAt(claims) != 0;
+  }
+
   /** An {@code iat} in milliseconds counts as none. Otherwise no revocation could reach it. */
   private static long issuedAt(Map<String, Object> claims) {
     long second = claims.get("iat") instanceof Number at ? at.longValue() : 0;

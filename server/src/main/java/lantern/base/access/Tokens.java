@@ -11,6 +11,7 @@ import java.time.Clock;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import lantern.base.access.Verdict.Accepted;
 import lantern.base.access.Verdict.Refused;
 import lantern.base.config.Config.Parties;
@@ -114,18 +115,30 @@ final class Tokens implements Access {
     int slot = slotOf(token);
     if (known(slot, bytes, keys) instanceof Accepted known) return known;
     Verifiers ofAdmins = adminKeysOr(keys);
-    Verdict verdict = check(token, keys, ofAdmins, nowMillis);
-    if (verdict instanceof Accepted accepted && bytes.length <= REMEMBERED_MAX_BYTES) {
-      remembered.set(slot, new Remembered(bytes, keys, ofAdmins, accepted));
-    }
-    return verdict;
+    return check(
+        token,
+        keys,
+        ofAdmins,
+        nowMillis,
+        lasting -> {
+          if (bytes.length <= REMEMBERED_MAX_BYTES)
+            remembered.set(slot, new Remembered(bytes, keys, ofAdmins, lasting));
+        });
   }
 
   private Verifiers adminKeysOr(Verifiers keys) {
     return adminKeys == null ? keys : adminKeys.get();
   }
 
-  private Verdict check(String token, Verifiers keys, Verifiers ofAdmins, long nowMillis) {
+  /**
+   * @param ifLasting is given a verdict that only the token's expiry can change
+   */
+  private Verdict check(
+      String token,
+      Verifiers keys,
+      Verifiers ofAdmins,
+      long nowMillis,
+      Consumer<Accepted> ifLasting) {
     try {
       JWSObject parsed = JWSObject.parse(token);
       boolean mayBeAdmin = ofAdmins.signed(parsed);
@@ -136,7 +149,11 @@ final class Tokens implements Access {
       Map<String, Object> claims = parsed.getPayload().toJSONObject();
       if (claims == null) return new Refused("the token's payload is not a JSON object");
       TokenNames.restoreDigits(claims, parsed.getPayload());
-      return TokenClaims.judge(parsed.getSigningInput(), claims, parties, mayBeAdmin, nowMillis);
+      var verdict =
+          TokenClaims.judge(parsed.getSigningInput(), claims, parties, mayBeAdmin, nowMillis);
+      if (verdict instanceof Accepted it && !TokenClaims.awaitsItsDate(it.grant().id(), claims))
+        ifLasting.accept(it);
+      return verdict;
     } catch (ParseException | JOSEException | IOException | RuntimeException e) {
       // The library throws unchecked exceptions for some malformed headers.
       return new Refused("the token is not a signed JWT: three base64url parts, joined by dots");

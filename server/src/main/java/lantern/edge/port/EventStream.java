@@ -92,6 +92,9 @@ final class EventStream extends Subscriber {
   /** Each topic's epoch and the dash, from its first frame on. */
   private String[] epochs = {};
 
+  /** For each topic, the most that the user could follow when it was taken. */
+  private long[] allowedWith = {};
+
   /** False only for HTTP/1.0, which has no chunks and which some proxies speak. */
   private boolean chunked;
 
@@ -182,6 +185,7 @@ final class EventStream extends Subscriber {
     starts = IntStream.range(0, from.size()).mapToObj(i -> startOf(i, from.get(i))).toList();
     cursors = ids.stream().map(cursor -> cursor.getBytes(ISO_8859_1)).toArray(byte[][]::new);
     epochs = new String[cursors.length];
+    allowedWith = new long[cursors.length];
     for (int i = 0; i < cursors.length; i++) session.subscribe(topics.get(i), starts.get(i));
   }
 
@@ -192,10 +196,17 @@ final class EventStream extends Subscriber {
   }
 
   @Override
+  public boolean tryTakeSubscription(Topic topic) {
+    allowedWith[topics.indexOf(topic)] = topicsAllowedWith(topic);
+    return super.tryTakeSubscription(topic);
+  }
+
+  @Override
   public void giveBackSubscription(Topic topic) {
     if (user() instanceof String user) {
-      long held = shard.admission.subscriptions.heldBy(user);
-      shard.admission.resumable.noteLeft(user, topic, held, System.nanoTime());
+      long allowed = allowedWith[topics.indexOf(topic)];
+      shard.admission.resumable.noteLeft(
+          user, topic, topicCount.heldByUser(), allowed, System.nanoTime());
     }
     super.giveBackSubscription(topic);
   }

@@ -72,7 +72,7 @@ final class StaleSockets {
   }
 
   private void askIfInTheWay(Subscriber one) {
-    if (one.user() instanceof String user
+    if (one.topicCount.user() instanceof String user
         && admission.atTokensLimit.containsKey(user)
         && !refused.containsKey(one)
         && asked.putIfAbsent(one, new Question(System.nanoTime(), one.backlogNanos())) == null) {

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import lantern.base.access.Grant;
 import lantern.base.access.TokenLimits;
 import lantern.base.access.Verdict;
+import lantern.base.cluster.Region;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
@@ -15,6 +16,7 @@ import lantern.edge.delivery.Outlet;
 import lantern.edge.delivery.Session;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.limits.ClientHeap;
+import lantern.edge.port.limits.TopicCount;
 import lantern.edge.port.protocol.FrameJson;
 import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
@@ -41,6 +43,7 @@ abstract class Subscriber extends Client implements Outlet {
   private @Nullable Session session;
 
   private @Nullable Pass pass;
+  final TopicCount topicCount = new TopicCount(shard.admission.topicsByUser);
 
   final long openedNanos = System.nanoTime();
   private @Nullable String forwardedFor;
@@ -128,14 +131,31 @@ abstract class Subscriber extends Client implements Outlet {
       return false;
     }
     if (user() instanceof String user) session.setUser(user);
+    if (user() != null) topicCount.passTo(token.user());
     expireWith(token.grant());
     maxTopics = token.grant().limits().topics();
     Pass earlier = pass;
     pass =
         shard.revocations.guard(
-            token.grant().id(), session, cause -> revoked(new Verdict.Refused(cause)));
+            token.grant().id(),
+            session,
+            this::judged,
+            cause -> revoked(new Verdict.Refused(cause)));
     if (earlier != null) earlier.close();
     return this.session != null;
+  }
+
+  /** Its latest token is still being held against revocations. */
+  final boolean awaitsJudgement() {
+    return pass != null && pass.isWaiting();
+  }
+
+  /** That wait is over. */
+  void judged() {}
+
+  /** Whether that home is known not to have revoked its latest token. */
+  final boolean isClearedBy(Region home) {
+    return pass != null && pass.mayGoOnIn(home);
   }
 
   void revoked(Verdict.Refused why) {
@@ -150,14 +170,17 @@ abstract class Subscriber extends Client implements Outlet {
 
   @Override
   public boolean isAtTokensLimit(Topic topic) {
-    if (maxTopics == TokenLimits.UNLIMITED || !(user() instanceof String user)) return false;
-    long held = shard.admission.subscriptions.heldBy(user);
-    if (held < maxTopics
-        || shard.admission.resumable.allows(user, topic, held, System.nanoTime())) {
-      return false;
-    }
+    if (!(topicCount.user() instanceof String user)
+        || topicCount.heldByUser() < topicsAllowedWith(topic)) return false;
     shard.staleSockets.noteRefused(this, user, System.nanoTime());
     return true;
+  }
+
+  /** The most that its user may follow, this topic included. */
+  final long topicsAllowedWith(Topic topic) {
+    if (maxTopics == TokenLimits.UNLIMITED || !(topicCount.user() instanceof String user))
+      return TokenLimits.UNLIMITED;
+    return Math.max(maxTopics, shard.admission.resumable.allowed(user, topic, System.nanoTime()));
   }
 
   /** Sends something that a living client, or at least its machine, will answer. */
@@ -182,13 +205,18 @@ abstract class Subscriber extends Client implements Outlet {
       shard.admission.meters.refusals.add(project, "subscriptions", 1, System.nanoTime());
       return false;
     }
-    if (tryTakeHeap(project, ClientHeap.SUBSCRIPTION_BYTES)) return true;
+    if (tryTakeHeap(project, ClientHeap.SUBSCRIPTION_BYTES)) {
+      // Another thread may have given its user the last since the limit was looked at.
+      if (topicCount.tryAdd(topicsAllowedWith(topic))) return true;
+      shard.admission.heap.giveBack(user(), project, ClientHeap.SUBSCRIPTION_BYTES);
+    }
     shard.admission.subscriptions.giveBack(user(), project, 1);
     return false;
   }
 
   @Override
   public void giveBackSubscription(Topic topic) {
+    topicCount.remove();
     shard.admission.subscriptions.giveBack(user(), topic.project(), 1);
     shard.admission.heap.giveBack(user(), topic.project(), ClientHeap.SUBSCRIPTION_BYTES);
   }

@@ -104,6 +104,11 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   private @Nullable TimedPings pings;
   private @Nullable Fragments unfinished;
 
+  /**
+   * A join or a leave acts at once, so it waits here, with reads off, until its token is judged.
+   */
+  private byte @Nullable [] unjudged;
+
   /** Of the requests read since none was waiting. */
   private int waitingBytes;
 
@@ -205,6 +210,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     int waiting = waitingRequests();
     return (decoder == null ? 0 : decoder.heldBytes())
         + (unfinished == null ? 0 : unfinished.heldBytes())
+        + (unjudged == null ? 0 : unjudged.length)
         + (waiting == 0 ? 0 : waitingBytes + waiting * REQUEST_OVERHEAD_BYTES);
   }
 
@@ -214,6 +220,13 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     if (decoder != null) wire.remove(decoder);
     decoder = null;
     unfinished = null;
+  }
+
+  @Override
+  void judged() {
+    if (!(unjudged instanceof byte[] request && session() instanceof Session session)) return;
+    unjudged = null;
+    readRequest(request, session);
   }
 
   @Override
@@ -315,6 +328,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   @Override
   void closeSession() {
     super.closeSession();
+    unjudged = null;
     leaveRooms(true);
   }
 
@@ -431,10 +445,12 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
           else session.showSeals(shard.parts.seals(), shard.parts.seals().read(seals));
         }
         case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
+        case ClientFrame.Join _, ClientFrame.Leave _ when awaitsJudgement() -> unjudged = text;
         case ClientFrame.Join join ->
-            PresenceJson.join(join, shard.names, grant, rostersOn(session));
+            PresenceJson.join(join, shard.names, grant, this::isClearedBy, rostersOn(session));
         case ClientFrame.Leave leave ->
-            PresenceJson.leave(leave, shard.names, grant, rostersOn(session).attendee);
+            PresenceJson.leave(
+                leave, shard.names, grant, this::isClearedBy, rostersOn(session).attendee);
         case ClientFrame.Unsubscribe(String name) when name.isEmpty() -> session.answerRoundTrip();
         case ClientFrame.Unsubscribe(String name) ->
             Topic.parseOrPart(name)
@@ -495,7 +511,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     int waiting = waitingRequests();
     boolean flooded =
         waiting > MAX_WAITING_REQUESTS || (waiting > 0 && waitingBytes > MAX_WAITING_BYTES);
-    if (flooded) wire.valve.shut();
+    if (flooded || unjudged != null) wire.valve.shut();
     else wire.valve.open();
   }
 

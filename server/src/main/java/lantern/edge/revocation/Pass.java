@@ -29,6 +29,16 @@ public abstract class Pass {
   /** Nothing bounds any longer how late that home's revocations come. */
   void doubt(Region home) {}
 
+  /** It has yet to be judged. */
+  public final boolean isWaiting() {
+    return revocations.isWaiting(this);
+  }
+
+  /** Whether what its holder has begun in that home may go on. */
+  public final boolean mayGoOnIn(Region home) {
+    return revocations.mayGoOn(home, this);
+  }
+
   /** Closing it twice is harmless. */
   public final void close() {
     revocations.close(this);

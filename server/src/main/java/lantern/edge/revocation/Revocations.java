@@ -105,9 +105,10 @@ public final class Revocations {
   /**
    * Lets a session use only the homes that are known not to have revoked a token.
    *
+   * @param onJudged runs once those homes are known, which may be before this returns
    * @param onRevoked is given the cause, and must end the session. It may run before this returns
    */
-  public Pass guard(TokenId id, Session session, Consumer<String> onRevoked) {
+  public Pass guard(TokenId id, Session session, Runnable onJudged, Consumer<String> onRevoked) {
     session.awaitClearance();
     var pass =
         new Pass(this, id, PATIENCE_NANOS) {
@@ -115,6 +116,7 @@ public final class Revocations {
           void judged() {
             session.keepHomes(home -> mayGoOn(home, this));
             session.clear(home -> knows(home, Use.READING));
+            onJudged.run();
           }
 
           @Override
@@ -161,6 +163,10 @@ public final class Revocations {
     homes.values().forEach(HomeRevocations::noteUnready);
   }
 
+  boolean isWaiting(Pass pass) {
+    return waiting.contains(pass);
+  }
+
   long nowNanos() {
     return nowNanos;
   }
@@ -180,7 +186,7 @@ public final class Revocations {
   }
 
   /** A renewed token keeps its subscriptions, however far behind their home is. */
-  private boolean mayGoOn(Region region, Pass pass) {
+  boolean mayGoOn(Region region, Pass pass) {
     return !pass.id.isRevocable()
         || (homes.get(region) instanceof HomeRevocations home
             && home.hasBoundedLag()

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import lantern.OutsideFaultModel;
 import lantern.base.access.Verdict.Accepted;
 import lantern.base.access.Verdict.Refused;
@@ -24,11 +25,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RevocableTokensTest {
   private static final String SECRET = "0123456789abcdef".repeat(2);
 
+  private TestKeyFolder folder;
   private Access access;
 
   @BeforeEach
   void open(@TempDir Path dir) throws IOException {
-    var folder = new TestKeyFolder(dir);
+    folder = new TestKeyFolder(dir);
     folder.write("jwt.key", SECRET);
     access = folder.open("{hmac_secret_file: jwt.key}", "none", "none").access();
   }
@@ -75,6 +77,16 @@ class RevocableTokensTest {
           """)
   void noTokenIsDatedPastWhatARevocationCanName(String claims, long second) throws Exception {
     assertEquals(second, ((Accepted) verify(claims)).grant().id().issuedAtSeconds());
+  }
+
+  @Test
+  void oneThatWasShownEarlyHasItsDateOnceThatHasCome() throws Exception {
+    String claims = "\"jti\":\"9f\",\"iat\":1800000008";
+    assertTrue(((Accepted) verify(claims)).grant().id().isUndated());
+
+    folder.pass(Duration.ofSeconds(3));
+
+    assertEquals(1800000008, ((Accepted) verify(claims)).grant().id().issuedAtSeconds());
   }
 
   @Test

@@ -47,10 +47,6 @@ public final class Allowance {
     if (project != null) byProject.giveBack(project, amount);
   }
 
-  public long heldBy(String user) {
-    return byUser.heldBy(user);
-  }
-
   long used() {
     return used.get();
   }

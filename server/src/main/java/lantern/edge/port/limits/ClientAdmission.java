@@ -50,6 +50,10 @@ public final class ClientAdmission {
   public final Allowance connections;
 
   public final Allowance subscriptions;
+
+  /** See {@link TopicCount}. */
+  public final Map<String, Long> topicsByUser = new ConcurrentHashMap<>();
+
   public final ResumableTopics resumable = new ResumableTopics();
 
   /** The users that their tokens' limit on topics has just refused, and when. */

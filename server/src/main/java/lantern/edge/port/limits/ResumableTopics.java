@@ -30,18 +30,21 @@ public final class ResumableTopics {
 
   /**
    * @param held all the user's subscriptions, this one included
+   * @param allowed how many the user could hold with this one when it was taken. It returns among
+   *     no more, so a topic that only a low limit let in gains nothing from an earlier high one
    */
-  public synchronized void noteLeft(String user, Topic topic, long held, long nowNanos) {
+  public synchronized void noteLeft(
+      String user, Topic topic, long held, long allowed, long nowNanos) {
     var all = new Key(user, null);
-    var entry = new Left(Math.max(held, heldLately(all, nowNanos)), nowNanos);
-    left.putLast(new Key(user, topic), entry);
-    left.putLast(all, entry);
+    long most = Math.max(held, heldLately(all, nowNanos));
+    left.putLast(new Key(user, topic), new Left(Math.min(most, allowed), nowNanos));
+    left.putLast(all, new Left(most, nowNanos));
     while (left.size() > MAX_ENTRIES) left.pollFirstEntry();
   }
 
-  /** Whether a user who holds so many subscriptions may add this one, whatever their token says. */
-  public synchronized boolean allows(String user, Topic topic, long held, long nowNanos) {
-    return held < heldLately(new Key(user, topic), nowNanos);
+  /** How many subscriptions the user may hold with this one, whatever their token says. */
+  public synchronized long allowed(String user, Topic topic, long nowNanos) {
+    return heldLately(new Key(user, topic), nowNanos);
   }
 
   private long heldLately(Key key, long nowNanos) {

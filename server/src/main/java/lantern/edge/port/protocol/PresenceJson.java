@@ -3,7 +3,9 @@ package lantern.edge.port.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.function.Predicate;
 import lantern.base.access.Grant;
+import lantern.base.cluster.Region;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
@@ -18,8 +20,17 @@ public final class PresenceJson {
     return new Attendee.Person(quoted(user), grant.info() instanceof String info ? info : "null");
   }
 
-  /** Joins, or tells the client why not. */
-  public static void join(ClientFrame.Join join, TopicNames names, Grant grant, RosterWatches to) {
+  /**
+   * Joins, or tells the client why not.
+   *
+   * @param cleared the homes that are known not to have revoked the token
+   */
+  public static void join(
+      ClientFrame.Join join,
+      TopicNames names,
+      Grant grant,
+      Predicate<Region> cleared,
+      RosterWatches to) {
     try {
       Topic topic = names.resolve(join.topic());
       if (!grant.mayJoin(topic)) {
@@ -32,6 +43,8 @@ public final class PresenceJson {
       if (join.state().length > Attendee.MAX_STATE_BYTES) {
         throw new Refusal(ErrorCode.TOO_LARGE, "a state is at most 256 bytes of JSON");
       }
+      if (!cleared.test(topic.home()))
+        throw RevokedTokens.notKnown(ErrorCode.NOT_READY, topic.home());
       to.attendee.join(topic, quoted(join.id()), new String(join.state(), UTF_8));
     } catch (Refusal refusal) {
       to.refuseJoin(refusal.asFrame(join.topic()));
@@ -39,10 +52,17 @@ public final class PresenceJson {
   }
 
   /** It gets no answer. Its id counts only where a join with it would. */
-  public static void leave(ClientFrame.Leave leave, TopicNames names, Grant grant, Attendee who) {
+  public static void leave(
+      ClientFrame.Leave leave,
+      TopicNames names,
+      Grant grant,
+      Predicate<Region> cleared,
+      Attendee who) {
     if (!(Topic.parse(leave.topic()).orElse(null) instanceof Topic topic)) return;
-    if (isId(leave.id()) && grant.mayJoin(topic) && isServed(topic, names))
-      who.leave(topic, quoted(leave.id()));
+    if (isId(leave.id())
+        && grant.mayJoin(topic)
+        && isServed(topic, names)
+        && cleared.test(topic.home())) who.leave(topic, quoted(leave.id()));
     else who.leave(topic);
   }
 

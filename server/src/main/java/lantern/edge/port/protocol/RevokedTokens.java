@@ -60,7 +60,7 @@ public record RevokedTokens(RequestPasses passes, Freshness freshness) {
     };
   }
 
-  private static Refusal notKnown(ErrorCode code, Region home) {
+  static Refusal notKnown(ErrorCode code, Region home) {
     return new Refusal(
         code,
         home

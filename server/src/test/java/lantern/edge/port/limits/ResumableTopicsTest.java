@@ -1,7 +1,6 @@
 package lantern.edge.port.limits;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import lantern.base.topic.Topic;
 import org.junit.jupiter.api.Test;
@@ -11,21 +10,20 @@ class ResumableTopicsTest {
 
   @Test
   void aUserMayTakeUpTheSameTopicsInAnyOrderButNeverHoldMore() {
-    for (int held = 8; held > 0; held--) resumable.noteLeft("ann", topic(held), held, 0);
+    for (int held = 8; held > 0; held--) resumable.noteLeft("ann", topic(held), held, 99, 0);
 
-    assertTrue(resumable.allows("ann", topic(1), 7, 1));
-    assertFalse(resumable.allows("ann", topic(1), 8, 1));
-    assertFalse(resumable.allows("ann", topic(9), 0, 1));
-    assertFalse(resumable.allows("bob", topic(1), 0, 1));
+    assertEquals(8, resumable.allowed("ann", topic(1), 1));
+    assertEquals(0, resumable.allowed("ann", topic(9), 1));
+    assertEquals(0, resumable.allowed("bob", topic(1), 1));
   }
 
   @Test
   void aTopicIsForgottenWithTimeOrForRoom() {
-    resumable.noteLeft("ann", topic(1), 8, 0);
-    assertFalse(resumable.allows("ann", topic(1), 0, ResumableTopics.LASTS_NANOS));
+    resumable.noteLeft("ann", topic(1), 8, 99, 0);
+    assertEquals(0, resumable.allowed("ann", topic(1), ResumableTopics.LASTS_NANOS));
 
-    for (int i = 0; i < ResumableTopics.MAX_ENTRIES; i++) resumable.noteLeft("bob", topic(i), 1, 0);
-    assertFalse(resumable.allows("ann", topic(1), 0, 1));
+    for (int i = 0; i < ResumableTopics.MAX_ENTRIES; i++) resumable.noteLeft("bob", topic(i), 1, 99, 0);
+    assertEquals(0, resumable.allowed("ann", topic(1), 1));
   }
 
   private static Topic topic(int number) {

@@ -1,0 +1,169 @@
+package lantern.edge.port;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import lantern.base.access.Grant;
+import lantern.base.access.TokenLimits;
+import lantern.base.admission.Outcome;
+import lantern.base.identity.RevocationKey;
+import lantern.base.identity.TokenId;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a connection may do follows its latest token, once that is known not to be revoked. */
+@Timeout(120)
+class TokenInForceTest {
+  private static final String TOKEN = "Authorization: Bearer ";
+  private static final String LEAVE = "{'type':'leave','topic':'lisbon/board','id':'%s'}";
+
+  @AutoClose private final Port port = new Port();
+
+  /** The text of the notes to rooms' leaders. */
+  private final List<String> notes = new CopyOnWriteArrayList<>();
+
+  TokenInForceTest() throws IOException {
+    port.publisher =
+        (drafts, _, answer) -> {
+          notes.add(new String(drafts.getFirst().data(), ISO_8859_1));
+          answer.accept(List.of(new Outcome.Stored(new Cursor(Epoch.NONE, 1), false)));
+        };
+  }
+
+  @Test
+  void topicsCountAgainstTheUserWhoSignedInAfterAGuest() throws IOException {
+    allow("ana", 2);
+    int held = 0;
+    for (String guest : List.of("guest-1", "guest-2", "guest-3")) {
+      allow(guest, 1);
+      Caller socket = signIn(port.webSocket(TOKEN + guest), "ana");
+      if (subscribes(socket, guest)) held++;
+    }
+    assertEquals(2, held);
+    assertTrue(subscribes(port.webSocket(TOKEN + "guest-1"), "a"));
+  }
+
+  @Test
+  void passingTopicsToAnotherUserFreesNoneUntilTheyEnd() throws IOException {
+    for (String user : List.of("ana", "bob", "eve")) allow(user, 1);
+    Caller socket = port.webSocket(TOKEN + "ana");
+    assertTrue(subscribes(socket, "a"));
+
+    signIn(signIn(socket, "bob"), "eve");
+
+    assertFalse(subscribes(port.webSocket(TOKEN + "ana"), "b"));
+    assertFalse(subscribes(port.webSocket(TOKEN + "eve"), "b"));
+    assertTrue(subscribes(port.webSocket(TOKEN + "bob"), "b"));
+    signIn(signIn(socket, "ana"), "eve");
+    answerTo(socket, "{'type':'unsubscribe','topic':'lisbon/a'}");
+    assertTrue(subscribes(port.webSocket(TOKEN + "ana"), "b"));
+    assertTrue(subscribes(port.webSocket(TOKEN + "eve"), "b"));
+  }
+
+  @Test
+  void aStreamKeepsItsTopicsPastALowerLimitButCannotSwapThemForOthers() throws Exception {
+    allow("ana", 3);
+    assertTrue(streams("a", "b", "c"));
+    allow("ana", 1);
+    assertTrue(streams("c", "b", "a"));
+    assertTrue(streams("a", "b", "c"));
+
+    for (String topic : List.of("d", "e", "f")) assertTrue(streams(topic));
+
+    assertFalse(streams("d", "e", "f"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LEAVE, "{'type':'join','topic':'lisbon/board','id':'%s'}"})
+  void aTokenThatMayBeRevokedTakesNoTabOffARoster(String request) throws Exception {
+    port.topics.setAvailable(false);
+    allow("ana", 9, revocable());
+    allow("bob", 9);
+    Caller doubted = port.webSocket().say("{'type':'auth','token':'ana'}");
+
+    doubted.say(request.formatted("ana-tab")).say(LEAVE.formatted("other-tab"));
+
+    doubted.expectFrame("authed");
+    port.webSocket(TOKEN + "bob").say(LEAVE.formatted("bob-tab"));
+    Port.await(() -> hasNoteOf("bob-tab"));
+    assertFalse(hasNoteOf("ana-tab") || hasNoteOf("other-tab"));
+  }
+
+  @Test
+  void aLeaveThatWaitedForItsTokenIsThenPassedOn() throws Exception {
+    port.topics.setAvailable(false);
+    allow("ana", 9, revocable());
+    Caller socket = port.webSocket(TOKEN + "ana").say(LEAVE.formatted("ana-tab"));
+    socket.say("{'type':'unsubscribe','topic':''}");
+    port.waitForEveryShard();
+
+    port.topics.setAvailable(true);
+
+    socket.expectFrame("unsubscribed");
+    Port.await(() -> hasNoteOf("ana-tab"));
+  }
+
+  private boolean hasNoteOf(String tab) {
+    return notes.stream().anyMatch(note -> note.contains(tab));
+  }
+
+  private static TokenId revocable() {
+    var key = RevocationKey.of(RevocationKey.Claim.JTI, "leaked");
+    return new TokenId(null, key, System.currentTimeMillis() / 1000);
+  }
+
+  private void allow(String user, int topics) {
+    allow(user, topics, TokenId.NONE);
+  }
+
+  private void allow(String user, int topics, TokenId id) {
+    var all = List.of("*");
+    var limits = new TokenLimits(user, 0, 0, topics);
+    port.grants.put(
+        user, new Grant(all, all, all, all, null, false, false, Long.MAX_VALUE, id, limits));
+  }
+
+  private static Caller signIn(Caller socket, String user) throws IOException {
+    assertTrue(answerTo(socket, "{'type':'auth','token':'" + user + "'}").contains("authed"));
+    return socket;
+  }
+
+  private static boolean subscribes(Caller socket, String topic) throws IOException {
+    String answer = answerTo(socket, "{'type':'subscribe','topic':'lisbon/" + topic + "'}");
+    assertTrue(answer.contains("'subscribed'") || answer.contains("'limit':'token'"), answer);
+    return answer.contains("'subscribed'");
+  }
+
+  /** A refusal has the user's other sockets pinged. */
+  private static String answerTo(Caller socket, String request) throws IOException {
+    String frame = socket.say(request).event();
+    while (frame.isEmpty()) frame = socket.event();
+    return frame;
+  }
+
+  /** Whether one stream is given them all. It is then closed. */
+  private boolean streams(String... topics) throws Exception {
+    String query = Stream.of(topics).map("topic=lisbon/"::concat).collect(Collectors.joining("&"));
+    int served = 0;
+    try (Caller stream = port.connect().request("GET /v1/events?" + query, TOKEN + "ana")) {
+      for (String line = ""; served < topics.length && !line.contains("'limit':'token'"); ) {
+        line = stream.line();
+        if (line.contains("'subscribed'")) served++;
+      }
+    }
+    Port.await(() -> port.gateway.viewers() == 0);
+    return served == topics.length;
+  }
+}
