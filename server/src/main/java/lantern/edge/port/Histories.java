@@ -64,7 +64,7 @@ record Histories(
   private static final long AHEAD_POLL_MILLIS = 25;
 
   /** The user is null while auth is off. */
-  record Reader(@Nullable String user, Client connection) {
+  record Reader(@Nullable String user, Requester connection) {
     Topics.Asker asker() {
       return new Topics.Asker(user == null ? connection : user, connection);
     }
@@ -204,6 +204,7 @@ record Histories(
 
   /** It holds no room meanwhile, so that waiting requests get no other refused. */
   private void awaitTheStart(Asked asked, Exchange exchange) {
+    if (asked.reader.connection.isClosed()) return;
     var standing = freshness.of(asked.topic.home());
     if (hasReachedTheStart(asked, standing)) {
       fetch(asked, exchange);
@@ -359,7 +360,7 @@ record Histories(
     if (exchange.isOver()) return;
     var refusal = noRoom(topic);
     if (exchange.reply() == null) exchange.answer(HttpReply.of(refusal));
-    else reader.connection.wire.channel().close();
+    else reader.connection.close();
   }
 
   private Refusal noRoom(Topic topic) {

@@ -47,7 +47,6 @@ import lantern.edge.port.protocol.ReplyQueue;
 import lantern.edge.port.protocol.RequestDecoder;
 import lantern.edge.port.protocol.RevokeBody;
 import lantern.edge.port.protocol.SealHeader;
-import lantern.edge.port.publishing.Publishes;
 import lantern.edge.port.publishing.Screen;
 import lantern.edge.port.publishing.Upload;
 import lantern.edge.port.wire.ClientWire;
@@ -56,7 +55,7 @@ import lantern.edge.port.wire.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */
-final class HttpConnection extends Client implements Publishes.Asker, Tls.Requests {
+final class HttpConnection extends Client implements Tls.Requests {
   private static final Set<String> SUBSCRIBER_PATHS = Set.of("/v1/ws", "/v1/events");
   private static final String REFUSAL_HEADER = "lantern-refusal";
 
@@ -98,6 +97,7 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
 
   private final Shard.Pair shards;
   private final ReplyQueue replies;
+  private final Requester requester = new Requester(this);
   private Access access = shard.parts.access();
   private @Nullable RequestDecoder decoder;
   private Reading reading = new Reading.Head();
@@ -221,7 +221,8 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
   @Override
   void closed() {
     if (reading instanceof Reading.Publish publish) publish.upload.release();
-    replies.sendAnswered();
+    requester.noteClosed();
+    replies.abandon();
   }
 
   @Override
@@ -270,7 +271,7 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
       return true;
     }
     // No token is checked, so this is only for a connection that has shown one.
-    return hasShare() && shard.publishes.skim(in, this);
+    return hasShare() && shard.publishes.skim(in, requester);
   }
 
   private boolean mayMoveWith(ByteBuf unread) {
@@ -363,6 +364,7 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
         requireGetOrHead(request);
         shard.revoked.answerHomes(
             authenticate(request).grant().id(), shard.names, exchange::answer);
+        replies.finishFirst();
       }
       case "/v1/client.js" -> {
         requireGetOrHead(request);
@@ -414,14 +416,16 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
       publish.upload.append(
           part.content(),
           whole,
-          upload -> publish.path.equals("/v1/publish") && shard.publishes.turnsAway(upload, this));
+          upload ->
+              publish.path.equals("/v1/publish") && shard.publishes.turnsAway(upload, requester));
       isStale &= !whole;
       if (whole && !hasShare()) lastPublish = publish.exchange;
       if (!whole) return;
       switch (publish.path) {
-        case "/v1/revoke" -> shard.publishes.revoke(publish.upload, publish.exchange, this);
-        case "/v1/feeds" -> shard.publishes.switchFeed(publish.upload, publish.exchange, this);
-        default -> shard.publishes.publish(publish.upload, publish.window, publish.exchange, this);
+        case "/v1/revoke" -> shard.publishes.revoke(publish.upload, publish.exchange, requester);
+        case "/v1/feeds" -> shard.publishes.switchFeed(publish.upload, publish.exchange, requester);
+        default ->
+            shard.publishes.publish(publish.upload, publish.window, publish.exchange, requester);
       }
     } catch (Refusal refusal) {
       shard.publishes.replies.countRefused(refusal);
@@ -429,16 +433,14 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
     }
   }
 
-  @Override
-  public void answerNext(HttpReply reply) {
+  void answerNext(HttpReply reply) {
     heardNanos = System.nanoTime();
     Exchange exchange = replies.add();
     giveWayIfRefused(reply);
     exchange.answer(reply);
   }
 
-  @Override
-  public boolean isStale() {
+  boolean isStale() {
     return isStale;
   }
 
@@ -447,19 +449,16 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
     shard.publishes.beat.beatIfDue();
   }
 
-  @Override
-  public boolean hasLeft() {
+  boolean hasLeft() {
     return isInputOver || !wire.channel().isActive();
   }
 
-  @Override
-  public @Nullable Runnable holdReplies() {
+  @Nullable Runnable holdReplies() {
     return hasLeft() ? null : replies.hold();
   }
 
   /** A publish cannot be refused once it is stored, so a reply that has to wait is held input. */
-  @Override
-  public void answer(Exchange exchange, HttpReply reply) {
+  void answer(Exchange exchange, HttpReply reply) {
     replies.countUntilOver(exchange, reply.body().length);
     giveWayIfRefused(reply);
     exchange.answer(reply);
@@ -529,7 +528,7 @@ final class HttpConnection extends Client implements Publishes.Asker, Tls.Reques
   }
 
   private Histories.Reader reader(Verdict.Accepted token) {
-    return new Histories.Reader(shard.parts.access().isOn() ? token.user() : null, this);
+    return new Histories.Reader(shard.parts.access().isOn() ? token.user() : null, requester);
   }
 
   /** A head must come whole in time, since it is read before any token is checked. */

@@ -435,6 +435,8 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
       waitingBytes += frame.topic().length();
       switch (frame) {
         case ClientFrame.Auth(String token) -> {
+          // A signature may take a millisecond, and one read can bring dozens.
+          if (authenticated && shard.parts.access().isOn()) shard.awaitTurn(wire.valve);
           if (authenticate(token, session)) session.say(new Frame.Authed(millisUntilExpiry()));
         }
         case ClientFrame _ when !authenticated -> refuse(noToken());

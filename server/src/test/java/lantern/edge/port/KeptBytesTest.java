@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -212,6 +215,39 @@ class KeptBytesTest {
 
       answer.run();
       caller.expect(200, "'seq':999");
+      assertEquals(0, usage(port, "publish_bytes"));
+    }
+  }
+
+  /** The budget for publishes counts a tenth of what their sockets take. */
+  @Test
+  void aPublishThatOutlivesItsConnectionDoesNotKeepIt() throws Exception {
+    try (var port = new Port()) {
+      var slow = new SlowProject(port);
+      var sockets = new CopyOnWriteArrayList<WeakReference<Object>>();
+      var watcher =
+          new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object accepted) {
+              sockets.add(new WeakReference<>(accepted));
+              context.fireChannelRead(accepted);
+            }
+          };
+      port.gateway.listener.pipeline().addFirst(watcher);
+      var socket = new Socket();
+      new Caller(socket, port.gateway.address()).post(SLOW_EVENT);
+      Runnable answer = slow.answers.take();
+
+      socket.setSoLinger(true, 0);
+      socket.close();
+
+      Port.await(
+          () -> {
+            System.gc();
+            return sockets.getFirst().refersTo(null);
+          });
+      answer.run();
+      Port.await(() -> port.gateway.admission.publishes.get() == 0);
       assertEquals(0, usage(port, "publish_bytes"));
     }
   }

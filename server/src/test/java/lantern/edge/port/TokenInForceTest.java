@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -113,6 +114,18 @@ class TokenInForceTest {
 
     socket.expectFrame("unsubscribed");
     Port.await(() -> hasNoteOf("ana-tab"));
+  }
+
+  /** An answer is written between turns, so one that was owed in the closing turn is never sent. */
+  @Test
+  void eachRenewalGivesOthersATurn() throws IOException {
+    allow("ana", 9);
+    var all = new ByteArrayOutputStream();
+    byte[] renewal = "{\"type\":\"auth\",\"token\":\"ana\"}".getBytes(ISO_8859_1);
+    for (int i = 0; i < 20; i++) all.writeBytes(Caller.masked(0x81, renewal));
+    all.writeBytes(Caller.masked(0x82, new byte[0]));
+
+    port.webSocket().write(all.toByteArray()).expectFrame("authed");
   }
 
   private boolean hasNoteOf(String tab) {

@@ -25,7 +25,7 @@ public final class Exchange {
   /** Whose topic it reads. */
   public String project = "";
 
-  private final Runnable onAnswer;
+  private Runnable onAnswer;
   private @Nullable HttpReply reply;
   private @Nullable Runnable release;
   private boolean isOver;
@@ -59,6 +59,12 @@ public final class Exchange {
 
   public boolean isOver() {
     return isOver;
+  }
+
+  /** From now on it does not keep its connection. */
+  void abandon() {
+    onAnswer = this::end;
+    if (reply != null) end();
   }
 
   void end() {

@@ -79,14 +79,18 @@ public final class ReplyQueue {
     };
   }
 
-  /** Once the channel is closed, this lets go of exchanges as they are answered. */
-  public void sendAnswered() {
-    while (!exchanges.isEmpty() && exchanges.getFirst().reply() != null) {
-      if (wire.channel().isActive()) {
-        if (written == 0 && !isHeld) writeAnswered();
-        if (written == 0 || !wire.flush()) return;
-      }
-      written = Math.max(0, written - 1);
+  /** Call it once the channel has closed. Each exchange then ends as it is answered. */
+  public void abandon() {
+    while (exchanges.poll() instanceof Exchange exchange) exchange.abandon();
+  }
+
+  private void sendAnswered() {
+    while (wire.channel().isActive()
+        && !exchanges.isEmpty()
+        && exchanges.getFirst().reply() != null) {
+      if (written == 0 && !isHeld) writeAnswered();
+      if (written == 0 || !wire.flush()) return;
+      written--;
       Exchange first = exchanges.removeFirst();
       first.end();
       if (exchanges.isEmpty()) whenEmpty.run();

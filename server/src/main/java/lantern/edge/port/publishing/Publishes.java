@@ -57,6 +57,9 @@ public final class Publishes {
   /** Refusals that fall due within this time share a beat. */
   private static final long ALARM_MIN_NANOS = 2_000_000;
 
+  /** Of a request's objects, beside its text. */
+  private static final int CALL_BYTES = 512;
+
   public final PublishReplies replies;
   public final PublishBeat beat;
 
@@ -170,7 +173,7 @@ public final class Publishes {
     }
     if (unjudgedBytes > PublishBody.MAX_BYTES)
       throw admission.refuse(ClientAdmission.Reason.MEMORY);
-    call.waitingBytes = call.upload.heldBytes();
+    call.waitingBytes = CALL_BYTES + call.upload.heldBytes();
     unjudgedBytes += call.waitingBytes;
   }
 

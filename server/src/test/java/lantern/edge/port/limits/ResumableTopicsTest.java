@@ -22,7 +22,8 @@ class ResumableTopicsTest {
     resumable.noteLeft("ann", topic(1), 8, 99, 0);
     assertEquals(0, resumable.allowed("ann", topic(1), ResumableTopics.LASTS_NANOS));
 
-    for (int i = 0; i < ResumableTopics.MAX_ENTRIES; i++) resumable.noteLeft("bob", topic(i), 1, 99, 0);
+    for (int i = 0; i < ResumableTopics.MAX_ENTRIES; i++)
+      resumable.noteLeft("bob", topic(i), 1, 99, 0);
     assertEquals(0, resumable.allowed("ann", topic(1), 1));
   }
 

@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.AbstractByteBufAllocator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
@@ -72,6 +75,54 @@ class BurstTest {
     assertFalse(wire.hasRoom());
     assertFalse(wire.flushSoon());
     assertEquals(0, socket.received().length);
+  }
+
+  @Test
+  void withNoDirectMemoryOnlyTheSocketThatNeedsSomeIsClosedAndItGetsNoLaterBytes() {
+    var full = new NarrowSocket();
+    full.allow(10);
+    full.config().setAllocator(new Exhausted());
+    var other = new NarrowSocket();
+    other.allow(100);
+    var wire = new ClientWire(full, buffer, full);
+    wire.put(bytes(1, 100));
+    wire.flushSoon();
+    var next = new ClientWire(other, buffer, other);
+    next.put(bytes(2, 100));
+    next.flushSoon();
+
+    buffer.sendBurst();
+
+    full.allow(100);
+    wire.put(bytes(3, 100));
+    assertFalse(wire.flush());
+    full.poll();
+    assertFalse(full.isOpen());
+    assertEquals(10, full.received().length);
+    assertArrayEquals(bytes(2, 100), other.received());
+  }
+
+  /** As Netty's are at the limit on direct memory. */
+  private static final class Exhausted extends AbstractByteBufAllocator {
+    @Override
+    public ByteBuf ioBuffer(int bytes) {
+      return newDirectBuffer(bytes, bytes);
+    }
+
+    @Override
+    protected ByteBuf newDirectBuffer(int bytes, int mostBytes) {
+      throw new OutOfMemoryError("no direct memory, on purpose");
+    }
+
+    @Override
+    protected ByteBuf newHeapBuffer(int bytes, int mostBytes) {
+      return Unpooled.buffer(bytes, mostBytes);
+    }
+
+    @Override
+    public boolean isDirectBufferPooled() {
+      return false;
+    }
   }
 
   private static byte[] bytes(int seed, int size) {
