@@ -45,11 +45,11 @@ class RandomClientsTest {
           + PLAN.bytes(Budget.HALF_SENT_FRAMES)
           + PLAN.bytes(Budget.HISTORY_PAGES)
           + 5 * MIB
-          + 600 * 8 * 1024;
+          + 800 * 8 * 1024;
 
   /** Each crowd is large enough to pass those budgets, were its memory not counted. */
   private enum Kind {
-    COMPRESSED_AND_NEVER_READS(450),
+    COMPRESSED_AND_NEVER_READS(700),
     PLAIN_AND_NEVER_READS(150),
     ASKED_FOR_A_SIGN_OF_LIFE(200),
     HALF_A_MESSAGE(400),
@@ -78,10 +78,11 @@ class RandomClientsTest {
   private final Random random = new Random(SEED);
   private final List<Socket> sockets = new ArrayList<>();
   private final List<Caller> awaitingPing = new ArrayList<>();
+  @TempDir Path folder;
   @AutoClose private SmallHeapPorts ports;
 
   @BeforeEach
-  void start(@TempDir Path folder) throws IOException {
+  void start() throws IOException {
     ports = new SmallHeapPorts(folder);
   }
 
