@@ -93,6 +93,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## The client port and gateways
 
+- [The bounds of the admin port, and a test on a small heap](bounds-of-the-admin-port.md)
 - [A window for any commit time](a-window-for-any-commit-time.md)
 - [Delivery: turns, tails and threads](delivery.md)
 - [Writing to clients' sockets](socket-writes.md). **Partly gone:** TLS now [writes straight to the socket](port-costs.md) too.
