@@ -1,7 +1,7 @@
 // The manual's way to move a project that has no outbox, while it is edited and a replica dies.
 
 import { deepEqual, equal, rejects } from 'node:assert/strict';
-import { test } from 'node:test';
+import { type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Lantern, type LanternEvent, Publisher } from 'lantern-client';
 import WebSocket from 'ws';
@@ -10,9 +10,9 @@ import { Cluster, docsExample, until } from './cluster.ts';
 
 const source = encodeURIComponent(docsExample('guides/move-a-project.md', 'forward.mjs'));
 
-test('each edit is stored once, and every page gets it in order, across a move', async (t) => {
+async function move(t: TestContext, lateCode: string) {
   const { publishEdit, forward, subscribeAcrossMoves } = await import(
-    `data:text/javascript,${source}`
+    `data:text/javascript,${source}//${lateCode}`
   );
   const cluster = await Cluster.start('--regions', 'lisbon,sydney', '--replicas', '3', '--auth');
   const [lisbon, sydney] = [cluster.addresses('lisbon'), cluster.addresses('sydney')];
@@ -95,6 +95,15 @@ test('each edit is stored once, and every page gets it in order, across a move',
     );
     deepEqual(before.pop(), record);
     deepEqual([...before, ...later], range(edits));
-    await rejects(publishEdit(publisher, [names[0]], 0, 'late'), { code: 'forbidden' });
+    await rejects(publishEdit(publisher, [names[0]], 0, 'late'), { code: lateCode });
   }
+}
+
+test('each edit is stored once, and every page gets it in order, across a move', (t) =>
+  move(t, 'forbidden'));
+
+test('also outside Node, where a refusal leaves doubt', { timeout: 300_000 }, (t) => {
+  Object.assign(globalThis, { location: {} });
+  t.after(() => Reflect.deleteProperty(globalThis, 'location'));
+  return move(t, 'outcome_unknown');
 });

@@ -204,13 +204,16 @@ export class Backlog {
     const text = `${queue.topic}: ${message}`;
     const refusal = refusalOf(queue.topic, failure);
     const doubt = `it may or may not be stored; ${text}`;
-    const unknown = new LanternError('outcome_unknown', doubt, undefined, refusal);
+    const unknown = (cause: LanternError) =>
+      new LanternError('outcome_unknown', doubt, undefined, cause);
+    // A head shows that the key was looked up, which holds only for the event that was refused.
+    const ofEarlier = unknown(refusalOf(queue.topic, { ...failure, head: undefined }));
     const aborted = new LanternError('aborted', `an earlier event failed with ${error}; ${text}`);
     this.#forget(queue);
     queue.waiting.forEach((event, index) => {
       // Keys are looked up first, so a used number is another event's, and no attempt can get it.
       const isTaken = index === 0 && error === 'wrong_seq' && (head ?? 0) >= (event.seq ?? 0);
-      if (event.inDoubt && !isTaken) event.settle(unknown);
+      if (event.inDoubt && !isTaken) event.settle(index === 0 ? unknown(refusal) : ofEarlier);
       else event.settle(index === 0 ? refusal : aborted);
     });
   }
