@@ -161,7 +161,7 @@ func (r *feedReader) open(ctx context.Context, cursors []string) {
 	var parts sync.WaitGroup
 	for part, cursor := range cursors {
 		s := newStream(request{Type: "subscribe", Topic: r.feed + "/" + strconv.Itoa(part), Cursor: cursor}, &eventChecker{})
-		s.yieldsResets, s.yieldsStarts = true, true
+		s.yieldsResets, s.feed = true, r
 		parts.Add(1)
 		go func() {
 			defer parts.Done()

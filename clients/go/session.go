@@ -178,7 +178,7 @@ func (s *session) refused(st *stream, refusal *Error) {
 // waitForRoom stops the reading. If that holds up other topics, it parks this one.
 func (s *session) waitForRoom(st *stream) {
 	for st.isFull() && st.err == nil {
-		if len(s.conn.streams) > 1 && time.Now().Before(s.mayWaitAt) {
+		if time.Now().Before(s.mayWaitAt) && s.holdsUpOthers(st) {
 			s.leave(st)
 			s.ask(st)
 			return
@@ -191,6 +191,16 @@ func (s *session) waitForRoom(st *stream) {
 			}
 		})
 	}
+}
+
+// A feed's parts share one loop, so none of them waits for another.
+func (s *session) holdsUpOthers(st *stream) bool {
+	for _, other := range s.conn.streams {
+		if other != st && (st.feed == nil || other.feed != st.feed) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *session) ask(st *stream) {

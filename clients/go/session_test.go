@@ -29,3 +29,16 @@ func TestTheWaitsForSlowLoopsDoNotAddUp(t *testing.T) {
 		t.Fatalf("%d streams are parked", len(s.parked))
 	}
 }
+
+func TestAFeedsPartIsNotParkedForItsOthers(t *testing.T) {
+	feed := &feedReader{}
+	full := &stream{feed: feed, bytes: streamBufferBytes + 1}
+	conn := &connection{streams: map[string]*stream{"a/*/0": full, "a/*/1": {feed: feed}}}
+	s := &session{conn: conn, parked: map[*stream]bool{}}
+	conn.session = s
+	time.AfterFunc(5*holdUpOthersFor, func() { s.locked(func() { full.bytes = 0 }) })
+	s.locked(func() { s.waitForRoom(full) })
+	if s.parked[full] {
+		t.Fatal("its cursor would be judged again")
+	}
+}

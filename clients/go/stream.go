@@ -6,7 +6,7 @@ const streamBufferBytes = 512 << 10
 // A stream has one topic's frames, checked and queued for the application. It outlives sockets.
 type stream struct {
 	yieldsResets bool
-	yieldsStarts bool // Only for the parts of a feed.
+	feed         *feedReader // If it is a part of one. It then yields its starts too.
 	onStart      func(cursor string)
 	changed      signal
 

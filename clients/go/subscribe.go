@@ -130,7 +130,7 @@ func (c *Client) yieldFrames(ctx context.Context, s *stream, yield func(Frame, e
 				s.onStart = nil
 				start(frame.Cursor)
 			}
-			if (frame.Kind != kindStart || s.yieldsStarts) && !yield(frame, nil) {
+			if (frame.Kind != kindStart || s.feed != nil) && !yield(frame, nil) {
 				return Frame{}, nil
 			}
 		}

@@ -223,3 +223,26 @@ def test_the_waits_for_slow_loops_do_not_add_up(monkeypatch):
             assert (await anext(lantern.subscribe("a/1", cursor="0"))).seq == 1
 
     asyncio.run(read_behind_slow_loops())
+
+
+@in_loop
+async def test_a_slow_feed_keeps_the_replay_that_was_accepted():
+    asked = []
+
+    async def answer(socket, request):
+        if request["type"] != "subscribe":
+            return
+        asked.append(topic := request["topic"])
+        place = {"topic": topic, "epoch": "e", "seq": 0, "head": 20}
+        await socket.send(json.dumps({"type": "subscribed", **place}))
+        for seq in range(1, 21 if topic == "a/*/0" else 0):
+            shown = {"topic": "a/b", "seq": seq, "time": "2027-01-08T10:02:00.000Z"}
+            text = json.dumps({**shown, "data": "x" * 100_000}, separators=(",", ":"))
+            await socket.send(f'{{"type":"event","topic":"{topic}","seq":{seq},"data":{text}}}')
+
+    cursor = ",".join(["e-0"] * 8)
+    async with replica(answer=answer) as (lantern, _), lantern.feed("a/*", cursor=cursor) as feed:
+        seqs = [(await anext(feed)).seq]
+        await asyncio.sleep(1)
+        seqs += [(await anext(feed)).seq for _ in range(19)]
+    assert (seqs, len(asked)) == (list(range(1, 21)), 8)

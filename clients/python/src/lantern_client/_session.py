@@ -179,17 +179,24 @@ class Session:
         """Stops reading. If that holds up other topics, it leaves this one until there is room."""
         self._is_reading = False
         while not stream.has_room.is_set():
-            is_resting = len(self._streams) > 1 and monotonic() < self._may_wait_at
+            is_resting = self._holds_up_others(stream) and monotonic() < self._may_wait_at
             with suppress(TimeoutError):
                 async with asyncio.timeout(0 if is_resting else _HOLD_UP_OTHERS_S):
                     await stream.has_room.wait()
-            if not stream.has_room.is_set() and len(self._streams) > 1:
+            if not stream.has_room.is_set() and self._holds_up_others(stream):
                 if not is_resting:
                     self._may_wait_at = monotonic() + _REST_PER_HOLD_UP * _HOLD_UP_OTHERS_S
                 self.leave(stream)
                 self.ask(stream)
                 break
         self._is_reading = True
+
+    def _holds_up_others(self, stream: Stream) -> bool:
+        """A feed's parts share one loop, which waits for another only until that has a place."""
+        return any(
+            other.changed is not stream.changed or other.cursor is None
+            for other in self._streams.values()
+        )
 
     async def _ask_later(self, stream: Stream, wait: float) -> None:
         await asyncio.sleep(wait)
