@@ -20,6 +20,26 @@ The worlds take two more steps of the guide when the faults end. A replica that 
 
 One check is new: a replica that knows of a life passes no publish to an earlier one.
 
+## Faults that earlier entries had left open
+
+| Fault | Now |
+|---|---|
+| A replacement that was given up is shunned, but not stopped | It never forms. With `--unconfirmed` it [still serves](bugs/given-up-replacement-never-stops.md) |
+| A restore or damage erases a region's record of replaced homes, so nothing fences the old machines | `ReplacedHomeTest#aRegionStillKnowsWhateverBefallsItsFoldersWhileTheNewHomeIsDown` |
+| Nothing fences a home that every region has forgotten | `ReplacedHomeTest#soDoesOneThatNeverMetTheNewHome` |
+| A restore onto new machines fences nobody | It does under a raised number: `RestoredLifeTest#aRestoreOntoNewMachinesFencesTheOldOnes` |
+| A copy of an old folder at a new home's address is taken back | `RestoredLifeTest#anOldFolderThatIsNotMarkedStaysFencedOnANewMachine` |
+| The newest home stops for a region with a stale file | `ReplacedHomeTest#oneThatWasFormedOutOfReachLosesNothingToAStaleFile` |
+| A backup stays fenced if it first meets a region that missed the order | `RestoredLifeTest#evenIfItFirstMeetsARegionThatMissedTheOrder` |
+| So it does if its disk refuses the first write | `RestoredLifeTest#evenIfItsDiskFailsItsFirstStart` |
+| A drill's folder that comes back by blocks is believed | `NewLifeTest#aFolderFromADrillFencesNobody` |
+| An old machine on an empty folder, or with no log, is not fenced | `ReplacedHomeTest#anOldMachineIsFencedOnAnEmptyFolderToo`, and `#andTheLossOfTheirLogs` |
+| A cluster of one region, and old machines of 0.7.0 | [No design can fix them](a-stated-life.md#what-no-design-can-fix) |
+
+## What the new worlds found
+
+Seed 112 broke "no fenced folder commits again". Three milliseconds after it was fenced, an old replica stored entries that it had been copying from a neighbour. A hung disk and a slow index both failed to show that in a scenario. Tiny backlogs and slow fsyncs did: `ReplacedHomeTest#oneThatIsCatchingUpCommitsNoMore`.
+
 ## Two corrections to the simulator
 
 - It dropped a datagram only if the receiver refused the sender. A real session ends when either side closes its link, so a region seemed to send pieces to a machine that it refused.

@@ -65,6 +65,40 @@ class RestoredLifeTest extends LostHome {
   }
 
   @Test
+  void evenIfItsDiskFailsItsFirstStart() {
+    var kept = restoreInPlaceOfTheNewHome();
+    var restored = world.in(home).getFirst();
+
+    restored.disk.volume.syncFailureRate = 1;
+    restored.start().kill();
+    restored.disk.volume.syncFailureRate = 0;
+
+    assertRestoredAndTheOldMachinesFenced(kept);
+  }
+
+  @Test
+  void evenIfItFirstMeetsARegionThatMissedTheOrder() {
+    create(3, 1, 1);
+    var kept = store(far.getFirst());
+    var backup = old.getFirst().kill().snapshot();
+    var stale = world.in(2).getFirst().kill();
+    old.forEach(Machine::cutPower);
+    var replacement = new Replacement(world, home, true);
+    far.forEach(Machine::takeNewFile);
+    replacement.form().fresh.forEach(Machine::wipe);
+    far.forEach(Machine::kill);
+
+    replacement.fresh.getFirst().restore(backup).mark();
+    replacement.fresh.forEach(Machine::start);
+    stale.start();
+    world.runFor(ofSeconds(15));
+
+    stale.takeNewFile();
+    far.forEach(Machine::start);
+    assertRestoredAndTheOldMachinesFenced(kept);
+  }
+
+  @Test
   void evenIfEveryOtherRegionHasLostItsFolders() {
     var kept = restoreInPlaceOfTheNewHome();
     world.judge.excuseLoss(far.getFirst().region);
