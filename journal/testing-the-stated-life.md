@@ -18,7 +18,7 @@ The simulator passed the first fence while twelve scripts broke it on real proce
 
 The worlds take two more steps of the guide when the faults end. A replica that still hears the old home, and so refuses the file, is restarted. If no region is left to confirm a raised life, the order is given with `--unconfirmed`.
 
-One check is new: a replica that knows of a life passes no publish to an earlier one.
+One check is new: a region that knows of a life passes no publish to an earlier one. It first asked that of each replica, which is more than the promise, and seed 9800555 broke it. A replica that had just learnt passed a publish through a neighbour that did not yet, and the old home stored it just before it was fenced. The check now waits until all of a region's running replicas know.
 
 ## Faults that earlier entries had left open
 

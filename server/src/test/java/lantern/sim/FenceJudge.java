@@ -42,17 +42,26 @@ final class FenceJudge implements Watcher {
 
   /** A process is given a publish. Gives the check for its outcomes. */
   Consumer<List<Outcome>> asked(Program via, List<Draft> drafts) {
-    if (!(via instanceof Instance process) || world.oldMachines.isEmpty()) return _ -> {};
-    var known =
-        drafts.stream().map(it -> process.replica.fence().known(it.topic().home())).toList();
+    if (!(via.host instanceof Machine machine) || machine.isOld || world.oldMachines.isEmpty())
+      return _ -> {};
+    var known = drafts.stream().map(it -> knownIn(machine.region, it.topic().home())).toList();
     return outcomes -> {
       for (int i = 0; i < known.size(); i++) {
         require(
             !(outcomes.get(i) instanceof Outcome.Stored stored)
                 || world.judge.lifeOf(stored.cursor().epoch()) >= known.get(i),
-            "a replica that knows of a new home passes no publish to an old one");
+            "a region that knows of a new home passes no publish to an old one");
       }
     };
+  }
+
+  /** A publish may go through any neighbour, so this is what all that run know. */
+  private int knownIn(Region region, Region home) {
+    return world.in(region).stream()
+        .filter(Machine::isUp)
+        .mapToInt(it -> it.process.replica.fence().known(home))
+        .min()
+        .orElseThrow();
   }
 
   @Override
