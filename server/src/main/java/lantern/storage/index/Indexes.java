@@ -64,6 +64,10 @@ public final class Indexes implements AutoCloseable {
   /** Those that are restored, and so may be tended. */
   private final Set<Indexer> restored = ConcurrentHashMap.newKeySet();
 
+  /** Those that have a tick of their own in line. */
+  private final Set<LaneId> hurried = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean isTicking;
   private volatile LaneFiles.Sizing sizing;
 
   /** Restores the lanes, but leaves their files alone until {@link #tick} is called. */
@@ -144,7 +148,8 @@ public final class Indexes implements AutoCloseable {
               isHome,
               () -> sizing,
               new AtomicReference<>(Duration.ZERO),
-              workers::nanoTime);
+              workers::nanoTime,
+              () -> hurry(lane));
       var reader = readers.get(lanes.size() % READ_THREADS);
       var transfers = new Transfers(reader, shared.wakeCore(), this::topicsInMemory);
       var indexer =
@@ -317,7 +322,18 @@ public final class Indexes implements AutoCloseable {
     applyListeners.forEach(Runnable::run);
   }
 
+  /** A busy lane fills more runs between two rounds than memory may hold. */
+  private void hurry(LaneId lane) {
+    if (!isTicking || !hurried.add(lane)) return;
+    background.execute(
+        () -> {
+          hurried.remove(lane);
+          if (lanes.get(lane) instanceof Indexer it && restored.contains(it)) it.tick();
+        });
+  }
+
   private void tickForEver() {
+    isTicking = true;
     tickAll();
     background.schedule(this::tickForEver, TICK_EVERY);
   }

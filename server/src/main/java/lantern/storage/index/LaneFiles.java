@@ -21,7 +21,8 @@ record LaneFiles(
     boolean isHome,
     Supplier<Sizing> sizing,
     AtomicReference<Duration> loggedRetention,
-    LongSupplier nanoTime) {
+    LongSupplier nanoTime,
+    Runnable hurry) {
   /** What follows from the config file. */
   record Sizing(Duration retention, long runsBytes) {}
 
@@ -34,7 +35,7 @@ record LaneFiles(
   }
 
   Runs newRuns() {
-    return new Runs(folder, log, retention(), sizing.get().runsBytes, nanoTime);
+    return new Runs(folder, log, retention(), sizing.get().runsBytes, nanoTime, hurry);
   }
 
   @Nullable IdempotencyKeys newKeys() {
