@@ -10,7 +10,9 @@
 
 **Cause.** Every socket offered compression, whatever had become of the last. JavaScript counted toward event streams only the sockets that brought no frame, and explained only those that never connected.
 
-**Fix.** A socket *breaks* if it ends in a protocol error, or within 10 s and with no reason from a replica. Sockets are then plain until one has lasted 10 s: Python and Go make no offer, and JavaScript adds `compress=0`. JavaScript reports the third break in a row. After the fourth it uses event streams, until its next look at sockets. In Node it always declines.
+**Fix.** A socket *breaks* if it ends in a protocol error, or within 10 s and with no reason from a replica. Sockets are then plain until one has lasted 10 s: Python and Go make no offer, and JavaScript adds `compress=0`. JavaScript reports the third break in a row. After three protocol errors in a row, each before its topics had caught up, it uses event streams, until its next look at sockets. In Node it always declines.
+
+**A wrong guess.** At first any four breaks led to streams. A model testing the fix cut a connection four times, as a poor network does. Presence then waited for up to 47 s. Six tabs on HTTP/1.1 stayed on streams for good, since those held every connection, and the look at sockets began with a fetch. Plain cuts now count only toward declining compression, and that look needs no fetch.
 
 **Options passed over.**
 

@@ -67,6 +67,11 @@ export class Channel {
     this.#host = host;
   }
 
+  get isBehind(): boolean {
+    const { seq, head } = this.#stream;
+    return this.#phase === 'asked' || (this.#phase === 'streaming' && seq < head);
+  }
+
   add(subscriber: Subscriber): void {
     this.#subscribers.add(subscriber);
     if (this.#phase === 'streaming') this.#place(subscriber);

@@ -46,13 +46,16 @@ interface Listener {
   /** The lease has run out, is still out, or is back. */
   lease(): void;
   shownOrHidden(): void;
+  /** Some topic has yet to catch up on this socket. */
+  isBehind(): boolean;
   error(error: LanternError): void;
   signedOut(error: LanternError): void;
 }
 
 const NO_ANSWER = 'no answer';
 const BREAKS_BEFORE_REPORT = 3;
-const KEEPS_CLOSING = 'sockets open and then close; does a proxy cut or change their frames?';
+const KEEPS_CLOSING =
+  'sockets open and then close; the network may be poor, or a proxy may cut or change their frames';
 /** Node's sockets inflate on its thread pool, where events would wait for the application's work. */
 const isNode = () =>
   Boolean((globalThis as { process?: { versions?: { node?: string } } }).process?.versions?.node);
@@ -104,6 +107,8 @@ export class Connection {
   #failures = 0;
   /** Sockets in a row that opened and then broke. Compression may be why, so the next is plain. */
   #breaks = 0;
+  /** The last of those, if they met a protocol error before catching up. A poor network does not. */
+  #wedges = 0;
 
   constructor(options: ConnectionOptions, listener: Listener) {
     this.#addresses = Addresses.of(options.addresses, 'ws', '/v1/ws');
@@ -119,7 +124,8 @@ export class Connection {
         this.#token === undefined
           ? { type: 'heartbeat', seconds: this.#heartbeatS }
           : { type: 'auth', token: this.#token },
-      isBreaking: () => this.#state !== 'closed' && this.#breaks > 0 && !this.#isStable,
+      wedges: () => (this.#state === 'closed' ? 0 : this.#wedges),
+      isConnected: () => this.#state === 'connected',
       changed: () => this.#networkChanged(),
     });
     const { signal } = this.#page;
@@ -164,7 +170,7 @@ export class Connection {
     if (this.#state === 'closed') return;
     if (this.#isStable) {
       this.#failures = 0;
-      if (!(this.#socket instanceof StreamSocket)) this.#breaks = 0;
+      if (!(this.#socket instanceof StreamSocket)) this.#breaks = this.#wedges = 0;
       this.#explained.clear();
       this.#addresses.scatter();
     } else this.#addresses.failed(this.#addresses.current);
@@ -258,7 +264,7 @@ export class Connection {
     });
     socket.addEventListener('error', (event) => {
       // That is all that a browser says of a frame that it cannot read.
-      if (socket === this.#socket) this.#broke((event as { message?: string }).message);
+      if (socket === this.#socket) this.#broke(true, (event as { message?: string }).message);
     });
     socket.addEventListener('close', ({ code, reason }) => {
       if (socket !== this.#socket) return;
@@ -270,22 +276,25 @@ export class Connection {
         this.#failed(reason, async () => 'the replica is full or not ready');
       } else if (code === CLOSE_RESTARTING && this.#state !== 'connected') {
         this.#failed(reason, async () => 'the replica is stopping or restarting');
-      } else if (code === CLOSE_PROTOCOL_ERROR || code === CLOSE_BAD_DATA) this.#broke(reason);
+      } else if (code === CLOSE_PROTOCOL_ERROR || code === CLOSE_BAD_DATA)
+        this.#broke(true, reason);
       else if (this.#isStable || REPLICAS_CODES.includes(code)) this.#failed(reason);
-      else this.#broke(reason);
+      else this.#broke(false, reason);
     });
   }
 
   /** It has ended in a protocol error, or soon and with no reason from a replica. */
-  #broke(detail?: string): void {
+  #broke(isProtocolError: boolean, detail?: string): void {
     if (!this.#isOpen || this.#socket instanceof StreamSocket) {
       this.#failed(detail);
       return;
     }
     const breaks = this.#isStable ? 1 : this.#breaks + 1;
+    const isWedged = isProtocolError && this.#listener.isBehind();
     this.#failed(detail, breaks >= BREAKS_BEFORE_REPORT ? async () => KEEPS_CLOSING : undefined);
     this.#breaks = breaks;
-    void this.#fallback.broke(breaks);
+    this.#wedges = isWedged ? this.#wedges + 1 : 0;
+    void this.#fallback.broke();
   }
 
   /** One failure is routine. From the second in a row, each address's is explained once. */
@@ -313,7 +322,7 @@ export class Connection {
   #receive(text: string): void {
     const frame = parseFrame(text);
     if (!frame) {
-      this.#broke();
+      this.#broke(true);
       const message = 'the replica sent a frame that is not a JSON object';
       this.#listener.error(new LanternError('protocol', message));
       return;

@@ -73,6 +73,7 @@ export class Lantern {
       shownOrHidden: () => {
         for (const watch of this.#watches.values()) watch.pauseOrResume();
       },
+      isBehind: () => [...this.#streams()].some(([, stream]) => stream.isBehind),
       error: this.#report,
       signedOut: (error) => this.#first.#signOut(error),
     });

@@ -56,6 +56,10 @@ export class Watch {
     this.#host = host;
   }
 
+  get isBehind(): boolean {
+    return this.#phase === 'asked' && !this.#isCaughtUp;
+  }
+
   add(watcher: Watcher): void {
     this.#watchers.add(watcher);
     const isQuicker = this.#phase === 'asked' && this.#quickestMs() < this.#everyMs;

@@ -61,6 +61,7 @@ class FakeReplica {
   /** No WebSocket opens or fails before then. */
   holdsSocketsUntilMs = 0;
   streamsAsked = 0;
+  lastSocket: FakeSocket | undefined;
   readonly #topics = new Map<string, Topic>();
   #sessions: Session[] = [];
 
@@ -108,6 +109,7 @@ class FakeReplica {
     const session = new Session((frame) =>
       fate === 'breaking' && frame.type === 'event' ? socket.fail() : socket.say(frame),
     );
+    this.lastSocket = socket;
     socket.close = () => session.close();
     socket.send = (text) => this.#take(session, JSON.parse(text));
     setTimeout(

@@ -4,7 +4,7 @@ import { deepEqual, doesNotMatch, match } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import { knownBug } from '../../test/marks.ts';
 import { served } from './fake-replica.ts';
-import { TOPIC } from './fakes.ts';
+import { type FakeSocket, range, TOPIC } from './fakes.ts';
 
 for (const sockets of ['ignored', 'mute'] as const) {
   test(`an event arrives though every WebSocket is ${sockets}`, async (t) => {
@@ -29,6 +29,35 @@ test('events arrive though every WebSocket breaks on one, and the page is told',
   deepEqual(seen, [1, 2, 3]);
   match(errors.join('\n'), /sockets open and then close/);
 
+  replica.sockets = 'passed';
+  const onRoster = t.mock.fn();
+  lantern.join(TOPIC, { onRoster });
+  await runUntil('it is back on a socket', () => onRoster.mock.callCount(), 50_000);
+});
+
+for (const [what, cut] of [
+  ['cuts', (socket: FakeSocket) => socket.hangUp()],
+  ['cuts that a browser reports as errors', (socket: FakeSocket) => socket.fail()],
+] as const) {
+  test(`${what} move nobody to streams while each socket catches up`, async (t) => {
+    const { lantern, replica, handlers, run, runUntil } = served(t, 'passed');
+    let state = '';
+    lantern.subscribe(TOPIC, { ...handlers, onState: (next) => (state = next) });
+    for (const _ of range(8)) {
+      await runUntil('it is live', () => state === 'live');
+      cut(replica.lastSocket as FakeSocket);
+    }
+    await run(15_000);
+    deepEqual([state, replica.streamsAsked], ['live', 0]);
+  });
+}
+
+test("it returns to a socket though its streams hold all of the browser's connections", async (t) => {
+  const { lantern, replica, handlers, seen, runUntil } = served(t, 'refused');
+  replica.publish(TOPIC);
+  lantern.subscribe(TOPIC, { ...handlers, cursor: 'e-0' });
+  await runUntil('it uses a stream', () => seen.length);
+  t.mock.method(replica, 'fetch', () => Promise.reject(new Error('it took too long')));
   replica.sockets = 'passed';
   const onRoster = t.mock.fn();
   lantern.join(TOPIC, { onRoster });

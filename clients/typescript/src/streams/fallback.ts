@@ -13,8 +13,8 @@ import {
 const FAILURES_BEFORE_CHECK = 3;
 /** A third timeout would take another 20 s. */
 const TIMEOUTS_BEFORE_CHECK = 2;
-/** The first may have been compressed, and then three plain ones have broken too. */
-const BREAKS_BEFORE_STREAMS = 4;
+/** The first may have been compressed. */
+const WEDGES_BEFORE_STREAMS = 3;
 const CHECK_EVERY_MS = 30_000;
 const CHECK_IN_OUTAGE_MS = 7_000;
 const CHECK_TIMEOUT_MS = 10_000;
@@ -30,8 +30,9 @@ interface Owner {
   url(): string;
   /** A request that a replica answers on a new socket. */
   greeting(): Request;
-  /** The client is open, and no socket has lasted since the last one broke. */
-  isBreaking(): boolean;
+  /** How many sockets in a row have met a protocol error before catching up; 0 once closed. */
+  wedges(): number;
+  isConnected(): boolean;
   /** `isBlocked` has changed. */
   changed(): void;
 }
@@ -42,7 +43,7 @@ export const baseOf = (socketUrl: string) => socketUrl.replace(/^ws/, 'http').re
 /**
  * Decides whether WebSockets are blocked. They are if a ready replica answers over HTTP, and a socket
  * to the same address then brings no answer. An outage fails both, and so moves nobody to event
- * streams. Sockets that open and keep breaking are left too. While it uses streams it checks again and
+ * streams. Sockets that open and keep wedging are left too. While it uses streams it checks again and
  * again, so that a wrong verdict does not last.
  */
 export class Fallback {
@@ -81,10 +82,10 @@ export class Fallback {
     if (++this.#failures >= enough && this.#timer === undefined) this.#checkAfter(0);
   }
 
-  /** So many sockets in a row have opened and then broken. A probe would pass, so none is sent. */
-  async broke(breaks: number): Promise<void> {
-    if (breaks < BREAKS_BEFORE_STREAMS || !(await servesStreams(this.#owner.url()))) return;
-    if (this.isBlocked || !this.#owner.isBreaking()) return;
+  /** A socket has opened and then broken. A probe would pass, so none is sent. */
+  async broke(): Promise<void> {
+    const isWedged = () => !this.isBlocked && this.#owner.wedges() >= WEDGES_BEFORE_STREAMS;
+    if (!isWedged() || !(await servesStreams(this.#owner.url())) || !isWedged()) return;
     this.stop();
     this.#checkAfter(CHECK_EVERY_MS * (0.5 + Math.random()));
     this.#decide('breaking');
@@ -117,7 +118,8 @@ export class Fallback {
       if (isWanted()) this.#followsOutage = !serves;
       return serves && isWanted();
     };
-    if (!(await isUp())) return;
+    // Streams show that HTTP works, and may hold every connection that a fetch could use.
+    if (!(this.isBlocked && this.#owner.isConnected()) && !(await isUp())) return;
     const answer = this.#dial(url, mayBeHeld ? HELD_MS : CHECK_TIMEOUT_MS);
     if (mayBeHeld && (await within(PERHAPS_HELD_MS, answer)) === undefined && isWanted()) {
       this.#decide('perhaps_held');
