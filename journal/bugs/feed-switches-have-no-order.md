@@ -15,6 +15,8 @@
 | Each part gives out its own ticket, and obeys only the last | Backends that all turn one feed on as they start would fail each other. A leader of 0.8.0 would also read the first round as "off" |
 | Hold a 424 until its draft's deadline | A timer, and no help to two callers |
 
+**A regression on the way.** Both steps first shared one publish's deadline, so a tester could switch no feed over a link of 1.1 s each way. Each step now has its own.
+
 **Test.** `sim.publish.FeedSwitchTest`, and two mutants. The random worlds now switch through the same class as the port.
 
-**Cost.** A switch takes two commits in a row, where it took one. Each feed that was ever named keeps up to 16 more heads. While a leader or the port runs 0.8.0, switches are as unordered as before.
+**Cost.** A switch takes two commits in a row, where it took one, and so may be answered after up to 10 s. Each feed that was ever named keeps up to 16 more heads. While a leader or the port runs 0.8.0, switches are as unordered as before.

@@ -12,6 +12,8 @@ The admin key, the public keys and the authority are each one file that a copy o
 
 **Not chosen.** Filling the spare file with the secret in use, which 0.8.0 could read. Someone who then replaced `jwt.key` on a machine would leave the leaked secret valid in a file that they never made.
 
+A tester then emptied the file with `echo`, whose newline made it a bad secret, so the leaked one stayed in use. White space now counts as empty.
+
 **Test.** `ReplacedSecretTest`.
 
 **Cost.** Release 0.8.0 refuses an empty `jwt.key.next`, so the folders must be copied after the upgrade, and that file deleted to go back.

@@ -150,7 +150,7 @@ public final class ConfigFiles {
       machine.ownFile = live.get().topology();
       if (machine.start().isUp()) {
         machine.process.disk.keepUnlistedWhile(live::mayLackAHome);
-        machine.process.replica.settings().heed(live::listsInFile);
+        machine.process.replica.heed(live::listsInFile);
         putInForce(machine.process, live.inForce().record());
       }
     } else if (host instanceof GatewayHost gateway) {

@@ -48,7 +48,7 @@ public final class Indexers {
   public static void turn(Feed feed, boolean isOn, Host via, Consumer<List<Outcome>> answer) {
     var process = via.running();
     if (process == null || !process.hasFeeds()) return;
-    new FeedSwitch(feed, isOn).start(door(via), process.nowNanos(), answer);
+    new FeedSwitch(feed, isOn).start(door(via), process::nowNanos, answer);
   }
 
   /** No judge follows the tickets' own topic. */

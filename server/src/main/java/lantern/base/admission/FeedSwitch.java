@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
@@ -19,17 +20,24 @@ public record FeedSwitch(Feed feed, boolean isOn) {
   /**
    * Answers with an outcome for each part. {@link Outcome.Owned} means that a call with a higher
    * ticket has asked for the opposite.
+   *
+   * @param clock each step has a publish's whole time, so that it works wherever a publish does
    */
-  public void start(PublishService home, long askedAtNanos, Consumer<List<Outcome>> answer) {
+  public void start(PublishService home, LongSupplier clock, Consumer<List<Outcome>> answer) {
     var request = Draft.reset(tickets(), null, OptionalLong.empty());
     home.publish(
         List.of(request),
-        askedAtNanos,
+        clock.getAsLong(),
         outcomes -> {
           if (outcomes.getFirst() instanceof Outcome.Stored(Cursor ticket, _, _)) {
             var drafts = feed.parts().stream().map(it -> Draft.switching(it, isOn, ticket.seq()));
             home.publish(
-                drafts.toList(), askedAtNanos, parts -> finish(parts, home, askedAtNanos, answer));
+                drafts.toList(),
+                clock.getAsLong(),
+                parts -> {
+                  skipTickets(parts, home, clock.getAsLong());
+                  answer.accept(parts);
+                });
           } else {
             answer.accept(Collections.nCopies(Feed.PARTS, outcomes.getFirst()));
           }
@@ -41,19 +49,15 @@ public record FeedSwitch(Feed feed, boolean isOn) {
    * out again. The tickets skip to it, so that a repeat of the call is obeyed. Otherwise they are
    * past it already, and the skip stores nothing.
    */
-  private void finish(
-      List<Outcome> parts, PublishService home, long askedAtNanos, Consumer<List<Outcome>> answer) {
+  private void skipTickets(List<Outcome> parts, PublishService home, long nowNanos) {
     var highest =
         parts.stream()
             .filter(Outcome.Owned.class::isInstance)
             .mapToLong(part -> ((Outcome.Owned) part).head())
             .max();
-    if (highest.isEmpty()) {
-      answer.accept(parts);
-    } else {
-      var skip = Draft.reset(tickets(), null, highest).allowedToSkip();
-      home.publish(List.of(skip), askedAtNanos, _ -> answer.accept(parts));
-    }
+    if (highest.isPresent())
+      home.publish(
+          List.of(Draft.reset(tickets(), null, highest).allowedToSkip()), nowNanos, _ -> {});
   }
 
   private Topic tickets() {

@@ -1,8 +1,12 @@
 package lantern.base.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -71,12 +75,12 @@ public record Config(
   public sealed interface TokenKeys {
     record HmacSecret(KeyFile file) implements TokenKeys {
       /**
-       * The secret's file and, while the secret is being replaced, {@code FILE.next}. An empty one
+       * The secret's file and, while the secret is being replaced, {@code FILE.next}. A blank one
        * counts as none, so that copying a folder can end a rotation.
        */
       public List<KeyFile> files() {
         var next = new KeyFile(nextOf(file.path), file.setting);
-        return next.path.toFile().length() > 0 ? List.of(file, next) : List.of(file);
+        return next.isBlank() ? List.of(file) : List.of(file, next);
       }
 
       public static Path nextOf(Path secret) {
@@ -100,6 +104,15 @@ public record Config(
    * @param setting where the config names it, to start an error with
    */
   public record KeyFile(Path path, String setting) {
+    /** Missing, or nothing but white space and a byte order mark, as an editor may leave. */
+    private boolean isBlank() {
+      try {
+        return new String(SmallFiles.read(path), UTF_8).replace("\uFEFF", "").isBlank();
+      } catch (IOException unreadable) {
+        return !Files.exists(path);
+      }
+    }
+
     public ConfigException mistake(String cause) {
       return new ConfigException(setting + ": " + path + ": " + cause);
     }

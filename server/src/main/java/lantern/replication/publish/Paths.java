@@ -9,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
 import lantern.replication.publish.Packet.Offer;
 import lantern.replication.publish.Packet.Reach;
@@ -60,6 +62,7 @@ final class Paths {
   private final Map<WanLink, Long> watchedAtNanos = new LinkedHashMap<>();
   private final Map<Region, Sighting> sightings = new HashMap<>();
   private final Sighting atStart;
+  Supplier<Residency> listsInFile = () -> Residency.ANYWHERE;
 
   Paths(Region region, Topology topology, Wan wan, long nowNanos) {
     this.region = region;
@@ -151,8 +154,7 @@ final class Paths {
               continue;
             var hops = new ArrayList<>(List.of(link.peer()));
             hops.addAll(offer.transits());
-            if (!hops.stream().allMatch(id -> topology.keeps(topology.regionOf(id), home)))
-              continue;
+            if (!hops.stream().allMatch(id -> mayCarry(topology.regionOf(id), home))) continue;
             var route =
                 new PublishRoute(
                     hops,
@@ -170,6 +172,11 @@ final class Paths {
     return kept.hops().size() > other.hops().size() || (kept.strained() && !other.strained())
         ? other
         : kept;
+  }
+
+  /** After a restore, the config file may be all that is left of an order that barred a region. */
+  private boolean mayCarry(Region way, Region home) {
+    return topology.keeps(way, home) && listsInFile.get().allows(way, home);
   }
 
   private boolean isFar(ReplicaId id) {
@@ -191,7 +198,7 @@ final class Paths {
     for (var home : topology.regions()) {
       if (!(sightings.get(home) instanceof Sighting seen)) continue;
       if (home.equals(region)) offers.add(new Offer(home, seen.atNanos, List.of(), 0, false));
-      if (home.equals(region) || !takesTransit || !topology.keeps(region, home)) continue;
+      if (home.equals(region) || !takesTransit || !mayCarry(region, home)) continue;
       var routes = new ArrayList<>(detours(home, nowNanos));
       for (var link : heard.keySet()) {
         if (link.region().equals(home) && hears(link.peer(), nowNanos))

@@ -22,6 +22,8 @@ import lantern.node.admin.States;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folders reach their machines by copying, which deletes nothing. */
 class ReplacedSecretTest {
@@ -46,6 +48,15 @@ class ReplacedSecretTest {
     rollOut();
 
     assertFalse(accepts(leaked));
+    assertTrue(accepts(token()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\uFEFF \r\n"})
+  void aNextFileThatAnEditorHasEmptiedIsNoSecret(String left) throws IOException {
+    Files.writeString(dir.resolve("jwt.key.next"), left);
+    rollOut();
+
     assertTrue(accepts(token()));
   }
 

@@ -230,6 +230,20 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void norDoesAPublishGoRoundACutThroughThatRegion() {
+    start(first);
+    var listed = world.machines.get(3);
+    var narrow = first.with(new Residency(Map.of(home, Set.of(listed.region)), Set.of()));
+    files.forgetLog(home);
+    backUp(world.machines, narrow).run();
+
+    world.cut(voters, List.of(listed));
+    world.runFor(ofSeconds(5));
+
+    assertEquals(Outcome.Refused.HOME_UNREACHABLE, world.publish(listed, world.topics.getFirst()));
+  }
+
+  @Test
   void aNarrowingThatComesAfterARestoreStopsNothingUntilItIsOrdered() {
     start(first);
     files.forgetLog(home);

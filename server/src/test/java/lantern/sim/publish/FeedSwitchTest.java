@@ -46,7 +46,7 @@ class FeedSwitchTest {
           if (drafts.getFirst().topic().isPart()) late.addAll(drafts);
           else Indexers.door(replica).publish(drafts, askedAtNanos, answer);
         };
-    new FeedSwitch(FEED, !wanted).start(losing, 0, _ -> {});
+    new FeedSwitch(FEED, !wanted).start(losing, () -> 0, _ -> {});
     world.runUntil("its drafts are on their way", () -> !late.isEmpty());
     if (wasRepeated) assertTrue(turn(FEED, !wanted));
     assertTrue(turn(FEED, wanted));
@@ -85,6 +85,20 @@ class FeedSwitchTest {
     assertFalse(turn(FEED, false));
     assertTrue(turn(FEED, false));
     assertEquals(Set.of(false), states(FEED));
+  }
+
+  @Test
+  void theTicketsJourneyIsNotTakenFromThePartsTime() {
+    var askedAt = new ArrayList<Long>();
+    PublishService timed =
+        (drafts, askedAtNanos, answer) -> {
+          askedAt.add(askedAtNanos - world.time.nowNanos());
+          Indexers.door(replica).publish(drafts, askedAtNanos, answer);
+        };
+    new FeedSwitch(FEED, true).start(timed, world.time::nowNanos, _ -> {});
+    world.runFor(Duration.ofSeconds(1));
+
+    assertEquals(List.of(0L, 0L), askedAt);
   }
 
   private List<Outcome> start(Feed feed, boolean isOn, Machine via) {

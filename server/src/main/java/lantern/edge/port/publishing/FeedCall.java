@@ -34,7 +34,7 @@ record FeedCall(FeedBody body, List<Topic> parts) {
 
   void start(PublishService publisher, Consumer<HttpReply> caller) {
     new FeedSwitch(Feed.ofPart(parts.getFirst()), body.isOn())
-        .start(publisher, System.nanoTime(), outcomes -> caller.accept(reply(outcomes)));
+        .start(publisher, System::nanoTime, outcomes -> caller.accept(reply(outcomes)));
   }
 
   private HttpReply reply(List<Outcome> outcomes) {
