@@ -48,6 +48,18 @@ describe('several libraries', { concurrency: 4 }, () => {
     });
   }
 
+  for (const library of named('typescript-page', 'python', 'go')) {
+    test(`${library.name}: compression is offered again if a plain socket breaks too`, async (t) => {
+      const { server, client } = await open(t, library, {});
+      server.emit(TOPIC, 1);
+      // After one cut, a proxy passes the event only while it is small.
+      const cut = ({ peer }: Ask) => peer.socket.terminate();
+      const limit = (ask: Ask) => (ask.peer.mayCompress ? server.serve(ask) : cut(ask));
+      server.askSteps.push(cut, ...range(1_000).map(() => limit));
+      deepEqual(await client.subscribe(TOPIC, { cursor: '0' }).outline(1), ['event 1']);
+    });
+  }
+
   for (const library of named('typescript', 'python', 'java', 'go')) {
     const ofKeep = `${library.name}: an event whose keep is not ready fails no other topic`;
     test(ofKeep, async (t) => {

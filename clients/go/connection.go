@@ -28,7 +28,7 @@ type connection struct {
 	// Only its own goroutine uses these.
 	failures, timeouts, refusals int
 	explained                    map[string]bool // The addresses reported in this outage.
-	hasBroken                    bool            // The last socket did. Compression may be why, so the next is plain.
+	isPlain                      bool            // The last socket that opened was compressed, and broke.
 
 	mu      sync.Mutex // Also guards the streams and the session.
 	streams map[string]*stream
@@ -127,7 +127,7 @@ func (c *connection) serve(ctx context.Context, url string) error {
 	}
 	target := fmt.Sprintf("ws%s/v1/ws?heartbeat=%d&movable=1", strings.TrimPrefix(url, "http"), heartbeatSeconds)
 	dialer := c.shared.dialer
-	dialer.EnableCompression = !c.hasBroken
+	dialer.EnableCompression = !c.isPlain
 	socket, response, err := dialer.DialContext(ctx, target, nil)
 	if errors.Is(err, websocket.ErrBadHandshake) {
 		return fmt.Errorf("a WebSocket was refused with %s", response.Status)
@@ -142,7 +142,7 @@ func (c *connection) serve(ctx context.Context, url string) error {
 		c.refusals = 0
 	}
 	isStable := time.Since(openedAt) >= stableAfter
-	c.hasBroken = isBreak(err, isStable)
+	c.isPlain = !c.isPlain && isBreak(err, isStable)
 	if isStable {
 		c.failures = 0
 		clear(c.explained)

@@ -10,9 +10,9 @@
 
 **Cause.** Every socket offered compression, whatever had become of the last. JavaScript counted toward event streams only the sockets that brought no frame, and explained only those that never connected.
 
-**Fix.** A socket *breaks* if it ends in a protocol error, or within 10 s and with no reason from a replica. Sockets are then plain until one has lasted 10 s: Python and Go make no offer, and JavaScript adds `compress=0`. JavaScript reports the third break in a row. After three protocol errors in a row, each before its topics had caught up, it uses event streams, until its next look at sockets. In Node it always declines.
+**Fix.** A socket *breaks* if it ends in a protocol error, or within 10 s and with no reason from a replica. If it was compressed, the next is plain: Python and Go make no offer, and JavaScript adds `compress=0`. JavaScript reports the third break in a row. After three protocol errors in a row, each before its topics had caught up, it uses event streams, until its next look at sockets. In Node it always declines.
 
-**A wrong guess.** At first any four breaks led to streams. A model testing the fix cut a connection four times, as a poor network does. Presence then waited for up to 47 s. Six tabs on HTTP/1.1 stayed on streams for good, since those held every connection, and the look at sockets began with a fetch. Plain cuts now count only toward declining compression, and that look needs no fetch.
+**A wrong guess.** At first any four breaks led to streams. A model testing the fix cut a connection four times, as a poor network does. Presence then waited for up to 47 s. Six tabs on HTTP/1.1 stayed on streams for good, since those held every connection, and the look at sockets began with a fetch. Plain cuts now count only toward declining compression, and that look needs no fetch. Sockets also stayed plain for as long as they broke, which is for ever behind a proxy that limits a frame's size. They now take turns.
 
 **Options passed over.**
 
@@ -22,4 +22,4 @@
 
 **Tests.** Four cases in the conformance suite, which now also plays the JavaScript client as a page. `fallback.test.ts` has sockets that break though plain, and `compression.test.ts` holds all of Node's threads.
 
-**Cost.** Node gets large events at their full size, as Java does, so the suite no longer expects few bytes of it. Deltas still apply. Behind such a proxy, each reconnect costs one more socket. Any early loss of a socket makes the next one plain.
+**Cost.** Node gets large events at their full size, as Java does, so the suite no longer expects few bytes of it. Deltas still apply. Behind such a proxy, each reconnect costs one more socket. Any early loss of a compressed socket makes the next one plain.

@@ -105,7 +105,9 @@ export class Connection {
   #greetedAt = now();
   #connectedAtMs = 0;
   #failures = 0;
-  /** Sockets in a row that opened and then broke. Compression may be why, so the next is plain. */
+  /** The last socket that opened was compressed, and broke. */
+  #isPlain = false;
+  /** Sockets in a row that opened and then broke. */
   #breaks = 0;
   /** The last of those, if they met a protocol error before catching up. A poor network does not. */
   #wedges = 0;
@@ -168,6 +170,7 @@ export class Connection {
   /** Gives up on this replica, and tries another after a random wait. */
   drop(error?: LanternError): void {
     if (this.#state === 'closed') return;
+    if (this.#isOpen) this.#isPlain = false;
     if (this.#isStable) {
       this.#failures = 0;
       if (!(this.#socket instanceof StreamSocket)) this.#breaks = this.#wedges = 0;
@@ -227,7 +230,7 @@ export class Connection {
       const token = await this.#tokens.newest();
       if (this.#state === 'closed' || this.#isCached || this.#socket) return;
       this.#heartbeatS = this.#wantedHeartbeatS();
-      const plain = isNode() || this.#breaks > 0 ? '&compress=0' : '';
+      const plain = isNode() || this.#isPlain ? '&compress=0' : '';
       const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1${plain}`;
       this.#attach(this.#fallback.isBlocked ? this.#streams(token) : new this.#Socket(url), token);
     } catch (error) {
@@ -290,8 +293,10 @@ export class Connection {
       return;
     }
     const breaks = this.#isStable ? 1 : this.#breaks + 1;
+    const wasPlain = this.#isPlain;
     const isWedged = isProtocolError && this.#listener.isBehind();
     this.#failed(detail, breaks >= BREAKS_BEFORE_REPORT ? async () => KEEPS_CLOSING : undefined);
+    this.#isPlain = !wasPlain;
     this.#breaks = breaks;
     this.#wedges = isWedged ? this.#wedges + 1 : 0;
     void this.#fallback.broke();

@@ -32,8 +32,8 @@ class Connection:
         self._shared = shared
         self._session: Session | None = None
         self._failures = self._timeouts = self._refusals = 0
-        self._has_broken = False
-        """The last socket did. Compression may be why, so the next is plain."""
+        self._is_plain = False
+        """The last socket that opened was compressed, and broke."""
         self._explained: set[str] = set()
         """The addresses whose failure the application has been told of, in this outage."""
         self.task = asyncio.create_task(self._run())
@@ -82,14 +82,14 @@ class Connection:
         seals = self._shared.seals.setdefault(self.urls, {})
         session = self._session = Session(socket, self.streams, self._shared, seals, token)
         opened_at = monotonic()
-        self._has_broken = True  # Only a close can say otherwise.
+        has_broken = True  # Only a close can say otherwise.
         try:
             # A slow link looks like a dead replica, so repeated timeouts double the time allowed.
             await session.run(patience=min(_MOST_PATIENCE, 2 ** max(0, self._timeouts - 1)))
         except ConnectionClosed as closed:
             may_have_broken = monotonic() - opened_at < _STABLE_S and not session.timed_out
             code = next((frame.code for frame in (closed.rcvd, closed.sent) if frame), None)
-            self._has_broken = code in _PROTOCOL_CODES or (
+            has_broken = code in _PROTOCOL_CODES or (
                 may_have_broken and code not in _REPLICAS_CODES
             )
             if not closed.rcvd or closed.rcvd.code not in (_CLOSE_UNAUTHORIZED, _CLOSE_TOO_LARGE):
@@ -102,6 +102,7 @@ class Connection:
             raise LanternError("unauthorized", cause or "the token was refused") from None
         finally:
             self._session = None
+            self._is_plain = has_broken and not self._is_plain
             socket.transport.abort()
             if session.is_accepted:
                 self._refusals = 0
@@ -117,6 +118,6 @@ class Connection:
             f"ws{url.removeprefix('http')}/v1/ws?heartbeat={HEARTBEAT_S}&movable=1",
             ssl=(self._shared.ssl_context or True) if url.startswith("https") else None,
             compression=None,
-            extensions=None if self._has_broken else [Offer()],
+            extensions=None if self._is_plain else [Offer()],
             ping_interval=None,  # A pong waits behind events, so a slow reader would seem dead.
         )
