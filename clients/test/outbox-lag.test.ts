@@ -51,6 +51,7 @@ test('a heartbeat names a late board, and the feeds that show it', async (t) => 
   const gate = await Gate.before(t, rig.postgres.url);
   rig.startRelay(t, { url: gate.url, pulseUrl: rig.postgres.url });
   await rig.heartbeat();
+  await rig.drained(); // A row that an earlier test left would be late too.
   gate.hold(READ);
   await rig.edit(topic);
   let late: number[] | undefined;
