@@ -35,6 +35,16 @@ Each is one run, on three cores of a saturated machine. The figures before are t
 | Another board's worst delay, beside 60 such rows | 5.6 s | 0.15 s |
 | The longest edit, while 500 boards of 1,000 rows are reset | 8 s | 0.24 s |
 
+The price is time to drain, with one run each. 0.7.0 sends none of the waiting edits, so its backlog is gone soonest.
+
+| Backlog | 0.7.0: longest edit; drained | 0.8.0 | Now |
+|---|---|---|---|
+| 500 boards of 1,000 rows | 0.70 s; 3 s | 8 s (the tester's) | 0.24 s; 35 s, against 31 s with no reset |
+| One board of 500,000 rows | 0.59 s; 2 s | 2.8 s; 5 s | 0.09 s; 10 s |
+| 30,000 boards of 10 rows | Not run | 0.18 s; 24 s | 0.16 s; 29 s |
+
+A soak mixed edits, refused rows, silent changes, deletions, a new column and killed relays on 12 boards. It ran once each with two of these relays, with one beside a relay of 0.8.0, and with a partitioned outbox. Each made over 11,000 edits and 1,100 resets. The feed lacked no edit of a board that still existed, and every page ended equal to the database.
+
 ## What the tests caught
 
 The first build walked a board's deleted rows below 0 three times in a reset, where the old one walked them once. They stay in the index while a long snapshot lasts, and `outbox.test.ts` counts them. The sieve now starts at the stuck row, and only one statement reads below 0. Deleted edits are still walked by each statement of a reset: up to seven times, against twice.

@@ -9,6 +9,7 @@ import { after, before, type TestContext, test } from 'node:test';
 import { range } from '../typescript/test/fakes.ts';
 import { end, freePort, until } from './cluster.ts';
 import { turnFeed } from './feeds.ts';
+import { knownBug } from './marks.ts';
 import { Gate } from './outbox-gate.ts';
 import { type RelayOptions, Rig } from './outbox-rig.ts';
 import { tokenOf } from './people.ts';
@@ -97,6 +98,21 @@ for (const [name, [column, optionsOf]] of Object.entries(REFUSERS)) {
     deepEqual(await allOf(shown, topic), ['reset', ...cards]);
   });
 }
+
+test('one reset clears the rows that a proxy refuses, though each is smaller than the last', {
+  ...knownBug('proxy-refusals-reset-again'),
+}, async (t) => {
+  const topic = 'lisbon/refused/shrinking';
+  const shown = await watched(t, topic);
+  for (const bytes of [50_000, 40_000, 30_000]) {
+    await move(topic, 'bad', 'x'.repeat(bytes));
+    await move(topic, `${bytes}`);
+  }
+
+  rig.startRelay(t, { replicas: await narrowProxy(t) });
+
+  deepEqual(await allOf(shown, topic), ['reset', '50000', '40000', '30000']);
+});
 
 test('a reset keeps an edit that is over the limit only with its spaces', async (t) => {
   const topic = 'lisbon/spaced/board';

@@ -8,6 +8,6 @@
 
 **Test.** `outbox-resets.test.ts`, with rows refused by size, depth, the token and a proxy. The last three failed without the fix.
 
-**What is left.** A proxy does not state its limit. The relay drops every row at least as large as the one refused, so a smaller one that is also refused costs another reset.
+**What is left.** A proxy does not state its limit. The relay drops every row at least as large as the one refused, so a smaller one that is also refused costs another reset. The marked test `proxy-refusals-reset-again` shows that.
 
 **Cost.** A board's waiting rows are read once more.
