@@ -46,13 +46,16 @@ interface Listener {
   /** The lease has run out, is still out, or is back. */
   lease(): void;
   shownOrHidden(): void;
+  /** Some topic has yet to catch up on this socket. */
+  isBehind(): boolean;
   error(error: LanternError): void;
   signedOut(error: LanternError): void;
 }
 
 const NO_ANSWER = 'no answer';
 const BREAKS_BEFORE_REPORT = 3;
-const KEEPS_CLOSING = 'sockets open and then close; does a proxy cut or change their frames?';
+const KEEPS_CLOSING =
+  'sockets open and then close; the network may be poor, or a proxy may cut or change their frames';
 /** Node's sockets inflate on its thread pool, where events would wait for the application's work. */
 const isNode = () =>
   Boolean((globalThis as { process?: { versions?: { node?: string } } }).process?.versions?.node);
@@ -102,8 +105,12 @@ export class Connection {
   #greetedAt = now();
   #connectedAtMs = 0;
   #failures = 0;
-  /** Sockets in a row that opened and then broke. Compression may be why, so the next is plain. */
+  /** The last socket that opened was compressed, and broke. */
+  #isPlain = false;
+  /** Sockets in a row that opened and then broke. */
   #breaks = 0;
+  /** The last of those, if they met a protocol error before catching up. A poor network does not. */
+  #wedges = 0;
 
   constructor(options: ConnectionOptions, listener: Listener) {
     this.#addresses = Addresses.of(options.addresses, 'ws', '/v1/ws');
@@ -119,7 +126,8 @@ export class Connection {
         this.#token === undefined
           ? { type: 'heartbeat', seconds: this.#heartbeatS }
           : { type: 'auth', token: this.#token },
-      isBreaking: () => this.#state !== 'closed' && this.#breaks > 0 && !this.#isStable,
+      wedges: () => (this.#state === 'closed' ? 0 : this.#wedges),
+      isConnected: () => this.#state === 'connected',
       changed: () => this.#networkChanged(),
     });
     const { signal } = this.#page;
@@ -162,9 +170,10 @@ export class Connection {
   /** Gives up on this replica, and tries another after a random wait. */
   drop(error?: LanternError): void {
     if (this.#state === 'closed') return;
+    if (this.#isOpen) this.#isPlain = false;
     if (this.#isStable) {
       this.#failures = 0;
-      if (!(this.#socket instanceof StreamSocket)) this.#breaks = 0;
+      if (!(this.#socket instanceof StreamSocket)) this.#breaks = this.#wedges = 0;
       this.#explained.clear();
       this.#addresses.scatter();
     } else this.#addresses.failed(this.#addresses.current);
@@ -221,7 +230,7 @@ export class Connection {
       const token = await this.#tokens.newest();
       if (this.#state === 'closed' || this.#isCached || this.#socket) return;
       this.#heartbeatS = this.#wantedHeartbeatS();
-      const plain = isNode() || this.#breaks > 0 ? '&compress=0' : '';
+      const plain = isNode() || this.#isPlain ? '&compress=0' : '';
       const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1${plain}`;
       this.#attach(this.#fallback.isBlocked ? this.#streams(token) : new this.#Socket(url), token);
     } catch (error) {
@@ -258,7 +267,7 @@ export class Connection {
     });
     socket.addEventListener('error', (event) => {
       // That is all that a browser says of a frame that it cannot read.
-      if (socket === this.#socket) this.#broke((event as { message?: string }).message);
+      if (socket === this.#socket) this.#broke(true, (event as { message?: string }).message);
     });
     socket.addEventListener('close', ({ code, reason }) => {
       if (socket !== this.#socket) return;
@@ -270,22 +279,27 @@ export class Connection {
         this.#failed(reason, async () => 'the replica is full or not ready');
       } else if (code === CLOSE_RESTARTING && this.#state !== 'connected') {
         this.#failed(reason, async () => 'the replica is stopping or restarting');
-      } else if (code === CLOSE_PROTOCOL_ERROR || code === CLOSE_BAD_DATA) this.#broke(reason);
+      } else if (code === CLOSE_PROTOCOL_ERROR || code === CLOSE_BAD_DATA)
+        this.#broke(true, reason);
       else if (this.#isStable || REPLICAS_CODES.includes(code)) this.#failed(reason);
-      else this.#broke(reason);
+      else this.#broke(false, reason);
     });
   }
 
   /** It has ended in a protocol error, or soon and with no reason from a replica. */
-  #broke(detail?: string): void {
+  #broke(isProtocolError: boolean, detail?: string): void {
     if (!this.#isOpen || this.#socket instanceof StreamSocket) {
       this.#failed(detail);
       return;
     }
     const breaks = this.#isStable ? 1 : this.#breaks + 1;
+    const wasPlain = this.#isPlain;
+    const isWedged = isProtocolError && this.#listener.isBehind();
     this.#failed(detail, breaks >= BREAKS_BEFORE_REPORT ? async () => KEEPS_CLOSING : undefined);
+    this.#isPlain = !wasPlain;
     this.#breaks = breaks;
-    void this.#fallback.broke(breaks);
+    this.#wedges = isWedged ? this.#wedges + 1 : 0;
+    void this.#fallback.broke();
   }
 
   /** One failure is routine. From the second in a row, each address's is explained once. */
@@ -313,7 +327,7 @@ export class Connection {
   #receive(text: string): void {
     const frame = parseFrame(text);
     if (!frame) {
-      this.#broke();
+      this.#broke(true);
       const message = 'the replica sent a frame that is not a JSON object';
       this.#listener.error(new LanternError('protocol', message));
       return;
