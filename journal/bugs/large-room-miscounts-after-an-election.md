@@ -4,11 +4,11 @@
 
 **Cause.** A new leader worked out once how many of the stored count it had not heard of, so a late sender was added on top. The stored count also gave everyone 30 s, however long their senders had been silent.
 
-**Fix.** The unheard are counted again at each write, and only ever fall. The handover says how many members have each length of stay. A leader of 0.8.0 reads the first number, which is the longest.
+**Fix.** A sender's first word on the room lowers the unheard by its members, but for those who joined under the new leader. The handover says how many members have each length of stay. A leader of 0.8.0 reads the first number, which is the longest.
 
 **Not chosen.** Storing only the shortest stay. The dead leader's own members would then be dropped early, though they are about to return.
 
-**Wrong guess.** The second test first passed without the fix, since a helper in it waited until the roster was right.
+**Wrong guesses.** The first fix counted the unheard again at each write, and a tester showed that it took visitors for them: 60 where 90 was right. The second test first passed without the fix, since a helper in it waited until the roster was right.
 
 **Test.** `TabVersionsTest.aLargeRoomCountsThoseOnceWhoseSenderANewLeaderHearsLate` and `anElectionLengthensNoStayInALargeRoom`, and a mutant.
 

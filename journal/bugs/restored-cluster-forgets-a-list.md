@@ -19,7 +19,7 @@ A tester then cut a listed region from the home, and its publishes went round th
 
 **Tests.** In `LoggedSettingsTest`, `aRestoreOfEveryRegionSendsNothingToOneThatTheFilesBar` and `aNarrowingThatComesAfterARestoreStopsNothingUntilItIsOrdered`, with `norDoesAPublishGoRoundACutThroughThatRegion`, and a mutant.
 
-**Cost.** In a home whose epoch has ever changed, a replica that restarts while a narrowing is pending stops feeding that region before the order. So do all of them if the epoch changes meanwhile. The region reports `cut_off`, and the home holds its events for `max_hold`.
+**Cost.** In a home whose epoch has ever changed, a replica that restarts while a narrowing is pending stops feeding that region before the order. So do all of them if the epoch changes meanwhile. The region reports `cut_off`, and the home holds its events for `max_hold`. That breaks the promise that a pending change stops no feed, and is open as `pending-narrowing-cuts-a-region-off`. The fix stays, since a leak cannot be taken back. The mark in the log is the cure to build.
 
 While any narrowing is pending, publishes have one detour fewer.
 

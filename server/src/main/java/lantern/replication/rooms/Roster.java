@@ -86,6 +86,8 @@ final class Roster {
 
   void replace(NoteSender sender, int count, List<Member> members, long nowNanos) {
     Held before = bySender.getOrDefault(sender.id, Held.NONE);
+    if (inheritedCount != null && before.count == 0)
+      inheritedCount.hearLate(count, members, nowNanos);
     for (Member it : members) change(it.name(), tab -> tab.claim(sender, it, nowNanos));
     for (Member it : before.members) change(it.name(), tab -> tab.withdraw(sender, nowNanos));
     unnamed += (count - members.size()) - (before.count - before.members.size());

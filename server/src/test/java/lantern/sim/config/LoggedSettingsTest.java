@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
@@ -249,6 +250,23 @@ class LoggedSettingsTest {
     files.forgetLog(home);
     backUp(world.machines, first).run();
     give(first.with(nowhere));
+
+    var stored = store();
+    world.runFor(ofSeconds(2));
+
+    assertTrue(isServedAbroad(stored));
+  }
+
+  @Test
+  @KnownBug("pending-narrowing-cuts-a-region-off")
+  void norOnceThatHomeHasRestarted() {
+    start(first);
+    files.forgetLog(home);
+    backUp(world.machines, first).run();
+    var narrow = first.with(nowhere);
+    give(narrow);
+    world.machines.forEach(it -> files.start(it.kill(), narrow));
+    world.runFor(ofSeconds(15));
 
     var stored = store();
     world.runFor(ofSeconds(2));

@@ -114,6 +114,24 @@ class TabVersionsTest {
   }
 
   @Test
+  void visitorsAreNotTakenForThoseWhomANewLeaderHasYetToHear() {
+    open(Settings.of(3));
+    var gateway = world.addGateway(room.home());
+    for (int i = 0; i < 60; i++) gathering.join(room, List.of(gateway));
+    gathering.requireRightWithin(ofSeconds(10));
+    world.cut(List.of(gateway), world.machines);
+    leader().kill();
+    world.runFor(ofSeconds(9));
+
+    var visitors = Stream.generate(() -> gathering.join(room, List.of(leader()))).limit(5).toList();
+    world.runFor(ofSeconds(4));
+    anaCounts(66, ofSeconds(1));
+    visitors.forEach(Guest::leave);
+    world.runFor(ofSeconds(4));
+    anaCounts(61, ofSeconds(1));
+  }
+
+  @Test
   void anElectionLengthensNoStayInALargeRoom() {
     open(Settings.of(3));
     for (int i = 0; i < 55; i++) gathering.join(room, List.of(world.gateways.getFirst()));
