@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
@@ -230,11 +231,42 @@ class LoggedSettingsTest {
   }
 
   @Test
+  void norDoesAPublishGoRoundACutThroughThatRegion() {
+    start(first);
+    var listed = world.machines.get(3);
+    var narrow = first.with(new Residency(Map.of(home, Set.of(listed.region)), Set.of()));
+    files.forgetLog(home);
+    backUp(world.machines, narrow).run();
+
+    world.cut(voters, List.of(listed));
+    world.runFor(ofSeconds(5));
+
+    assertEquals(Outcome.Refused.HOME_UNREACHABLE, world.publish(listed, world.topics.getFirst()));
+  }
+
+  @Test
   void aNarrowingThatComesAfterARestoreStopsNothingUntilItIsOrdered() {
     start(first);
     files.forgetLog(home);
     backUp(world.machines, first).run();
     give(first.with(nowhere));
+
+    var stored = store();
+    world.runFor(ofSeconds(2));
+
+    assertTrue(isServedAbroad(stored));
+  }
+
+  @Test
+  @KnownBug("pending-narrowing-cuts-a-region-off")
+  void norOnceThatHomeHasRestarted() {
+    start(first);
+    files.forgetLog(home);
+    backUp(world.machines, first).run();
+    var narrow = first.with(nowhere);
+    give(narrow);
+    world.machines.forEach(it -> files.start(it.kill(), narrow));
+    world.runFor(ofSeconds(15));
 
     var stored = store();
     world.runFor(ofSeconds(2));
