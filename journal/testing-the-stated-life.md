@@ -40,6 +40,8 @@ One check is new: a region that knows of a life passes no publish to an earlier 
 
 Seed 112 broke "no fenced folder commits again". Three milliseconds after it was fenced, an old replica stored entries that it had been copying from a neighbour. A hung disk and a slow index both failed to show that in a scenario. Tiny backlogs and slow fsyncs did: `ReplacedHomeTest#oneThatIsCatchingUpCommitsNoMore`.
 
+Seed 9800239 was the script's fault. It marked a folder that was empty, where a real `touch` finds no `lanes`.
+
 ## Two corrections to the simulator
 
 - It dropped a datagram only if the receiver refused the sender. A real session ends when either side closes its link, so a region seemed to send pieces to a machine that it refused.

@@ -193,9 +193,12 @@ public final class Machine extends Host {
     return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.marker.token, life);
   }
 
-  /** The operator stops it, and marks its folder as restored. */
+  /**
+   * The operator stops it, and marks its folder as restored. An empty one has no place for that.
+   */
   public Machine mark() {
     var files = new TreeMap<>(kill().disk.volume.copy());
+    if (files.isEmpty()) return wipe();
     var births = new TreeMap<>(disk.volume.births());
     files.put(MARK, new byte[0]);
     births.put(MARK, 0L);
