@@ -8,9 +8,10 @@
 |---|---|
 | A connection keeps its place until its thread ends | 256 requests of up to 96 KB are 24 MB, and a flood of abandoned ones would keep every probe out |
 | A budget for bytes in hand, and 429 past it | The same flood would get `/healthz` refused, and the process restarted |
-| **32 workers, and a line that a closed connection leaves** | Chosen. At most 3 MB is in hand, and the rest belongs to open connections, which can be closed |
+| 32 workers, and a line that a closed connection leaves | Built first. `/healthz` took 1.5 s behind 100 lookups of a topic |
+| **The same, with lines apart for probes and for lookups** | Chosen. At most 5 MB is in hand, and the rest belongs to open connections, which can be closed |
 
-With it, a replica of 128 MiB took 380,000 abandoned requests for `/metrics` in 40 s, and failed no publish. It used to end after about 15 s. The options that lost were only reasoned about.
+With one line, a replica of 128 MiB took 380,000 abandoned requests for `/metrics` in 40 s, and failed no publish. It used to end after about 15 s. The first two options were only reasoned about.
 
 ## Requests and replies
 

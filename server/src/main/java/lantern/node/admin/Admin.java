@@ -88,7 +88,7 @@ public final class Admin implements AutoCloseable {
   @Override
   public void close() {
     loop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
-    limits.workers.shutdownNow();
+    limits.stop();
     guard.router().close();
   }
 

@@ -22,6 +22,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadPoolExecutor;
 import lantern.edge.port.limits.HeldInput;
 import lantern.edge.port.protocol.RequestDecoder;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject>
   private final Channel channel;
   private final Guard guard;
   private final AdminLimits limits;
-  private final RequestDecoder decoder = new RequestDecoder();
+  private @Nullable RequestDecoder decoder = new RequestDecoder();
 
   /** The first is being answered. */
   private final ArrayDeque<Asked> asked = new ArrayDeque<>();
@@ -93,6 +94,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject>
     channel.pipeline().addLast(connection.decoder, connection);
     connection.allow(FIRST_REQUEST_NANOS);
     connection.closeIfLate();
+    channel.closeFuture().addListener(_ -> connection.letGo());
   }
 
   @Override
@@ -112,7 +114,9 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public int heldBytes() {
-    return decoder.heldBytes() + 2 * body.size() + asked.stream().mapToInt(Asked::heapBytes).sum();
+    return (decoder == null ? 0 : decoder.heldBytes())
+        + 2 * body.size()
+        + asked.stream().mapToInt(Asked::heapBytes).sum();
   }
 
   @Override
@@ -133,13 +137,19 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject>
     if (asked.isEmpty()) channel.close();
   }
 
-  /** Only a request that a worker has begun outlives its connection. */
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  /**
+   * Only a request that a worker has begun outlives its connection. Netty's own events would come
+   * too late, after every other socket that is ready has been read.
+   */
+  private void letGo() {
     if (alarm != null) alarm.cancel(false);
-    if (work != null) limits.workers.remove(work);
+    if (work != null) workersFor(asked.getFirst()).remove(work);
+    if (decoder != null) channel.pipeline().remove(decoder);
+    decoder = null;
+    work = null;
     asked.clear();
     head = null;
+    body = new ByteArrayOutputStream(0);
     limits.input.forget(this);
   }
 
@@ -184,7 +194,11 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject>
           if (channel.isOpen())
             channel.eventLoop().submit(() -> send(reply)).awaitUninterruptibly();
         };
-    limits.workers.execute(work);
+    workersFor(first).execute(work);
+  }
+
+  private ThreadPoolExecutor workersFor(Asked one) {
+    return limits.workersFor(one.head.uri(), one.heapBytes());
   }
 
   private AdminReply answerTo(Asked one) {

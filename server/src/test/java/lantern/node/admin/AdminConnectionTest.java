@@ -5,22 +5,30 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import lantern.base.access.Access;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The admin port's HTTP, in front of routes that echo their request. */
@@ -39,7 +47,8 @@ class AdminConnectionTest {
             @Override
             public Optional<AdminReply> route(String method, String path, AdminRequest request) {
               routed.add(path);
-              if (path.equals("/slow")) slowAnswers.acquireUninterruptibly();
+              if (path.equals("/slow") || path.equals("/v1/topic"))
+                slowAnswers.acquireUninterruptibly();
               if (path.equals("/large")) return Optional.of(LARGE);
               return Optional.of(AdminReply.text(200, path + ":" + request.body().length));
             }
@@ -132,6 +141,50 @@ class AdminConnectionTest {
     sockets.getLast().getOutputStream().write('x');
     sockets.getLast().shutdownOutput();
     assertEquals(List.of("/a:1"), bodies(sockets.getLast()));
+  }
+
+  /** The port reads every socket that is ready before it runs any task. */
+  @Test
+  void aConnectionThatIsShedHoldsNothingFromThatMoment() throws Exception {
+    var loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    var limits = new AdminLimits();
+    try {
+      var channel = new NioSocketChannel(SocketChannel.open(admin.address()));
+      loop.register(channel).sync();
+      String request = "POST /a HTTP/1.1\r\nContent-Length: 9\r\n\r\n123456789";
+      Callable<List<Boolean>> holdsBeforeAndAfter =
+          () -> {
+            AdminConnection.install(channel, guard, limits);
+            var connection = channel.pipeline().get(AdminConnection.class);
+            String input = request.repeat(3) + request.substring(0, request.length() - 1);
+            channel.pipeline().fireChannelRead(Unpooled.copiedBuffer(input, ISO_8859_1));
+            boolean held = connection.heldBytes() > 0;
+            connection.shed();
+            return List.of(held, connection.heldBytes() > 0);
+          };
+
+      assertEquals(List.of(true, false), loop.submit(holdsBeforeAndAfter).get());
+    } finally {
+      limits.stop();
+      loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/slow, /healthz",
+    "/slow, /votez?non_voter=ok",
+    "/v1/topic?topic=a, /healthz",
+    "/v1/topic?topic=a, /v1/state"
+  })
+  void noCrowdHoldsUpAProbeAndNoDiskHoldsUpTheState(String slow, String quick) throws Exception {
+    for (int i = 0; i < 100; i++)
+      send("GET " + slow + " HTTP/1.1\r\nExpect: 100-continue\r\n\r\n")
+          .getInputStream()
+          .readNBytes(25);
+
+    assertEquals(1, bodies(send("GET " + quick + " HTTP/1.0\r\n\r\n")).size());
+    slowAnswers.release(100);
   }
 
   @Test
