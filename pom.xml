@@ -17,7 +17,7 @@
     <!-- Main sets the locale of every command. -->
     <lint.locale>OFF</lint.locale>
     <!-- Lantern's version. npm needs a copy in package.json, which scripts/check-release compares. -->
-    <revision>0.8.0-dev</revision>
+    <revision>0.9.0-dev</revision>
     <!-- Stages that run side by side each compile into a folder of their own. -->
     <build.folder>target</build.folder>
     <test.jvm.options></test.jvm.options>

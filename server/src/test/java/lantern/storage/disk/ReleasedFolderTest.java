@@ -25,7 +25,7 @@ class ReleasedFolderTest {
   @TempDir Path temporary;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0", "0.7.0"})
+  @ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"})
   @Timeout(60)
   void opensWholeAndItsCursorsStayGood(String release) throws IOException {
     Path folder = SampleFolder.copy("release-" + release, temporary);

@@ -65,9 +65,26 @@ class UpgradeRun {
 
   @Test
   void noPublishFailsAndNoCursorIsReset() throws Throwable {
+    step("start the last release", this::startUnderLoad);
+    if (inspector.upgrade().level() == 3) upgradeToLevelFour();
+    else upgradeAtTheSameLevel();
+    for (var region : cluster.regions()) traffic.watch(cluster.regions(), region, FIRST_EVENT);
+    traffic.judgeAloud();
+    assertEquals(List.of(), failed, "publishes that failed");
+  }
+
+  private void upgradeAtTheSameLevel() throws Throwable {
+    step("upgrade the replicas", () -> roll(cluster.replicas(), NEW));
+    step("upgrade the gateways", () -> roll(cluster.gateways(), NEW));
+    step("take the upgrade back", () -> roll(cluster.processes().reversed(), OLD));
+    step("upgrade again", () -> roll(cluster.processes(), NEW));
+    inspector.awaitNoProblem();
+  }
+
+  /** From 0.7.0. */
+  private void upgradeToLevelFour() throws Throwable {
     var gateway = cluster.gateways().getFirst();
     var replica = cluster.replicas(LISBON).getLast();
-    step("start the last release", this::startUnderLoad);
     step("upgrade the replicas", () -> roll(cluster.replicas(), NEW));
     step("old gateways hold it back", () -> assertFinishIsRefused("runs an older release"));
     step("upgrade the gateways", () -> roll(cluster.gateways(), NEW));
@@ -78,9 +95,6 @@ class UpgradeRun {
     step("finish", this::finish);
     step("an old gateway is refused", () -> refuseGateway(gateway));
     step("an old replica is refused", () -> refuseReplica(replica));
-    for (var region : cluster.regions()) traffic.watch(cluster.regions(), region, FIRST_EVENT);
-    traffic.judgeAloud();
-    assertEquals(List.of(), failed, "publishes that failed");
   }
 
   private void step(String name, Executable change) throws Throwable {
