@@ -157,6 +157,29 @@ test('the edits that wait beside a bad one, or a change with no event, follow th
   await requireLogged(loggedCards, cards);
 });
 
+test('text that PostgreSQL cannot unescape stops no sink', async (t) => {
+  const { topics, startSink, started, inStep } = await project(t, 'hooli');
+  rig.startRelay(t);
+  await rig.heartbeat();
+  startSink();
+  await started();
+  const response = await fetch(`${rig.cluster.addresses('lisbon')[0]}/v1/publish`, {
+    method: 'POST',
+    headers: { authorization: `Bearer ${rig.cluster.token(60)}` },
+    body: JSON.stringify(
+      ['\ud83d', '\ude00', '\0', '\\u0000'].map((data) => ({
+        topic: 'lisbon/hooli/chat',
+        data: { text: data },
+      })),
+    ),
+  });
+  deepEqual(response.status, 200);
+
+  await editor().edit(topics(0, 40));
+
+  await inStep();
+});
+
 test("a home's sink and an overview follow changes that only a generation tells of", async (t) => {
   const { topics, startSink, started, inStep } = await project(t, 'initech', 'lisbon/*');
   const [feed, { pool }] = ['lisbon/initech/*', rig.postgres];
