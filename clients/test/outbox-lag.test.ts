@@ -30,28 +30,12 @@ async function relayStuckInScan(t: TestContext) {
   return { gate, knownBoards, readyz: `http://${admin}/readyz` };
 }
 
-test('finds a row that an ORM gave no txid or an old one, with no scan of the whole outbox', async (t) => {
-  const topic = 'lisbon/undated/board';
-  await relayStuckInScan(t);
-  const pages = await rig.open(t, 'sydney', [topic]);
-  for (const [seq, txid] of [
-    [1, null],
-    [2, 0],
-    [3, 42],
-  ]) {
-    await query(`insert into boards values ('${topic}', ${seq}, '{"a": "${seq}"}')
-      on conflict (topic) do update set seq = excluded.seq, cards = excluded.cards;
-      insert into outbox values ('${topic}', ${seq}, '{"card": "a", "column": "${seq}"}', ${txid})`);
-    await rig.agree(pages, 'live', soon);
-  }
-});
-
+// It goes first, as any board that another test left would be late too.
 test('a heartbeat names a late board, and the feeds that show it', async (t) => {
   const topic = 'lisbon/held/board';
   const gate = await Gate.before(t, rig.postgres.url);
   rig.startRelay(t, { url: gate.url, pulseUrl: rig.postgres.url });
   await rig.heartbeat();
-  await rig.drained(); // A row that an earlier test left would be late too.
   gate.hold(READ);
   await rig.edit(topic);
   let late: number[] | undefined;
@@ -66,6 +50,22 @@ test('a heartbeat names a late board, and the feeds that show it', async (t) => 
   deepEqual(late, [topic, 'lisbon/*', 'lisbon/held/*'].map(hash));
   gate.release(READ);
   await rig.drained();
+});
+
+test('finds a row that an ORM gave no txid or an old one, with no scan of the whole outbox', async (t) => {
+  const topic = 'lisbon/undated/board';
+  await relayStuckInScan(t);
+  const pages = await rig.open(t, 'sydney', [topic]);
+  for (const [seq, txid] of [
+    [1, null],
+    [2, 0],
+    [3, 42],
+  ]) {
+    await query(`insert into boards values ('${topic}', ${seq}, '{"a": "${seq}"}')
+      on conflict (topic) do update set seq = excluded.seq, cards = excluded.cards;
+      insert into outbox values ('${topic}', ${seq}, '{"card": "a", "column": "${seq}"}', ${txid})`);
+    await rig.agree(pages, 'live', soon);
+  }
 });
 
 test('looks for restored rows in a new generation, however slow its last scan was', async (t) => {

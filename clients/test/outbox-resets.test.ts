@@ -180,7 +180,6 @@ test("a backlog's last 1,000 edits follow its reset, in transactions of bounded 
   t.after(() => rig.postgres.pool.query('drop function count_rows cascade'));
 
   rig.startRelay(t);
-  rig.startRelay(t);
 
   await rig.drained();
   const largest =
