@@ -156,6 +156,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A cheaper generator](a-cheaper-generator.md)
 - [CI side by side](ci-side-by-side.md)
 - [Checks that changed since 0.7.0](changed-checks-since-0.7.0.md)
+- [Checks that changed since 0.8.0](changed-checks-since-0.8.0.md)
 - [Judging settings](judging-settings.md)
 - [A quick loop, and scenarios that rested on one seed](a-quick-loop.md)
 - [The generator's own delay](the-generators-own-delay.md)
