@@ -160,8 +160,15 @@ test('dropped rows still bring a reset, if their relay dies and the next can sen
   );
 });
 
-test("a backlog's last 1,000 edits follow its reset, in transactions of bounded size", async (t) => {
-  const topic = 'lisbon/backlog/0';
+test("a backlog's last 1,000 edits follow its reset, in transactions of bounded size", (t) =>
+  resetABacklog(t, 'lisbon/backlog/', 1));
+
+test('two relays reset a backlog once', knownBug('two-relays-reset-twice'), (t) =>
+  resetABacklog(t, 'lisbon/shared-backlog/', 2),
+);
+
+async function resetABacklog(t: TestContext, project: string, relays: number) {
+  const topic = `${project}0`;
   const shown = await watched(t, topic);
   await rig.postgres.pool.query(`
     create table changed (txid bigint, rows bigint);
@@ -172,14 +179,14 @@ test("a backlog's last 1,000 edits follow its reset, in transactions of bounded 
     create trigger updated after update on outbox referencing old table as old_rows
       execute function count_rows();
     with board as (
-      insert into boards select 'lisbon/backlog/' || n, case n when 0 then 20001 else 1001 end, '{}'
+      insert into boards select '${project}' || n, case n when 0 then 20001 else 1001 end, '{}'
       from generate_series(0, 20) n on conflict (topic) do update set seq = excluded.seq returning *)
     insert into outbox select topic, n, json_build_object('card', n::text)
     from board, generate_series(2, seq) n;
-    update boards set seq = seq where topic like 'lisbon/backlog/%'`);
-  t.after(() => rig.postgres.pool.query('drop function count_rows cascade'));
+    update boards set seq = seq where topic like '${project}%'`);
+  t.after(() => rig.postgres.pool.query('drop function count_rows cascade; drop table changed'));
 
-  rig.startRelay(t);
+  for (const _ of range(relays)) rig.startRelay(t);
 
   await rig.drained();
   const largest =
@@ -187,4 +194,4 @@ test("a backlog's last 1,000 edits follow its reset, in transactions of bounded 
   const [{ rows }] = (await query(largest)).rows;
   ok(rows <= 12_000, `one transaction changed ${rows} rows`);
   deepEqual(await allOf(shown, topic), ['reset', ...range(1_000).map((n) => `${19_001 + n}`)]);
-});
+}

@@ -67,7 +67,13 @@ class RunsTest {
     try (var folder = new FileVolume(dir, _ -> {});
         var warnings = new Warnings(Runs.class)) {
       var runs = new Runs(folder, log, Duration.ofMinutes(10), Long.MAX_VALUE, () -> 0, () -> {});
-      log.addRuns(8, runs, () -> {});
+      var entry = Entry.NONE;
+      for (int position = 0; position < 8 * OpenRun.FULL_ENTRIES; position++) {
+        var stamp = new Entry.Stamp(new Epoch(1), 1, position, position, 0, 0);
+        entry = entry.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
+        log.entries.add(entry);
+        runs.add(entry, null);
+      }
       assertTrue(awaitsRebuilding(runs));
 
       runs.tick();
