@@ -37,10 +37,11 @@ async function project(t: TestContext, name: string, feed = `lisbon/${name}/*`) 
     import pg from 'pg';
     import WebSocket from 'ws';
     import { keepInStep } from ${JSON.stringify(join(cluster.folder, 'sink.mjs'))};
-    const clients = ${JSON.stringify([postgres.url, url])}.map((url) => new pg.Client(url));
-    for (const client of clients) await client.connect();
+    const source = new pg.Pool({ connectionString: '${postgres.url}', max: 1, maxLifetimeSeconds: 10 });
+    const warehouse = new pg.Client('${url}');
+    await warehouse.connect();
     const lantern = new Lantern({ ...${JSON.stringify(settings)}, WebSocket, onError() {} });
-    await keepInStep(lantern, '${feed}', ...clients);`;
+    await keepInStep(lantern, '${feed}', source, warehouse);`;
   const rows = async (pool: typeof warehouse, sql: string) => (await pool.query(sql)).rows;
   const boardsIn = (table: string) =>
     `select topic, seq, cards::text from ${table} where topic like '${feed.replace('*', '%')}' order by 1`;
