@@ -86,6 +86,16 @@ class TokenInForceTest {
     assertFalse(streams("d", "e", "f"));
   }
 
+  @Test
+  void aStreamThatReturnsMayHoldAsManyAsBeforeAndNoMore() throws Exception {
+    allow("ana", 9);
+    assertTrue(streams("a", "b", "c"));
+    allow("ana", 1);
+
+    assertTrue(streams("d", "a", "b"));
+    assertFalse(streams("d", "a", "b", "c"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {LEAVE, "{'type':'join','topic':'lisbon/board','id':'%s'}"})
   void aTokenThatMayBeRevokedTakesNoTabOffARoster(String request) throws Exception {
