@@ -5,9 +5,13 @@ import { execFile } from 'node:child_process';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
+import WebSocket from 'ws';
+import { Lantern } from '../typescript/src/index.ts';
 import { Cluster, LAUNCHER, until } from './cluster.ts';
 import { newPage, PHONE } from './console.ts';
+import { turnFeed } from './feeds.ts';
 import { jsonCall as call } from './json-call.ts';
+import { knownBug } from './marks.ts';
 import { RawSocket, tokenOf } from './people.ts';
 
 const MARKUP = '<img id=planted src=x onerror=alert(1)>&x=+?#é';
@@ -186,6 +190,31 @@ test('a support engineer finds out in the console why a user missed an edit', as
   );
   doesNotMatch(story, /chat/);
 });
+
+test(
+  'an edit that a user got through a feed is shown as sent',
+  knownBug('support-misses-feed-readers'),
+  async (t) => {
+    const [feed, topic] = ['lisbon/overview/*', 'lisbon/overview/plan'];
+    const addresses = [at('lisbon-1').client];
+    const cursor = await turnFeed(addresses, feed, true, backend);
+    const lantern = new Lantern({
+      addresses,
+      token: user('fay', { subscribe: [feed] }),
+      WebSocket,
+    });
+    t.after(() => lantern.close());
+    let events = 0;
+    lantern.feed(feed, { cursor, onEvent: () => events++, onReset() {} });
+    await store({ topic, data: 1 });
+    await until('she has the edit', () => events > 0);
+
+    const page = await openConsole(t, `${at('lisbon-1').admin}/#support?user=fay&topic=${topic}`);
+
+    const row = page.getByRole('region', { name: 'Events' }).getByRole('row', { name: /^#1 / });
+    match(await row.innerText(), /\bsent\s+By lisbon-1/);
+  },
+);
 
 test('a reset, a topic that was left and a cut are each named as the cause', async (t) => {
   const topic = 'lisbon/causes/a';

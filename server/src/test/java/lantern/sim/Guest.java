@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashSet;
@@ -97,6 +98,19 @@ public final class Guest {
     second.own = new RosterWatches(gathering.portOf(host.running()), other, second, person());
     second.own.attendee.leave(room, TAB);
     other.close();
+  }
+
+  /** Its first join arrives at last, on a connection that it has given up, and then the close. */
+  public void joinOnAnAbandonedConnection(Host host) {
+    var old = new Socket();
+    old.isAbandoned = true;
+    var other = host.running().delivery().open(old, host.nowNanos());
+    old.own = new RosterWatches(gathering.portOf(host.running()), other, old, person());
+    old.own.attendee.noteHeard();
+    old.own.attendee.join(room, TAB, String.valueOf(state));
+    world.runFor(ofMillis(200));
+    other.close();
+    old.own.attendee.end(true);
   }
 
   /**

@@ -122,6 +122,12 @@ public final class Viewer implements Outlet {
     if (!stalled && current != null) process.input(current::resume);
   }
 
+  /** It takes one write of up to four frames, and then stalls. */
+  public void readOnce() {
+    stall(false);
+    stalled = true;
+  }
+
   /** The topics that it is subscribed to on that process. */
   public List<Topic> topicsOn(Program program) {
     return program.equals(process)

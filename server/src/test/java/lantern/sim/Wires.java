@@ -45,6 +45,9 @@ public final class Wires {
 
     public long heldUntilNanos;
 
+    /** A connection stalls for good at a frame that fills a packet, as under a wrong MTU. */
+    public boolean losesFullPackets;
+
     /** The cap on all that leaves the sender's region, which a datagram passes first. */
     SharedCap egress;
 
@@ -225,6 +228,9 @@ public final class Wires {
 
     private void arrive() {
       if (outgoing.isEmpty()) return;
+      var way = path(process.host, remote);
+      if (way.losesFullPackets
+          && outgoing.stream().anyMatch(it -> it.bytes.length > way.carriedBytes)) return;
       if (path(process.host, remote).cuts > 0 || remote.isOff()) {
         if (other.closed && closed) return;
         world.time.after(backOffNanos, this::arrive);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.topic.Topic;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,8 @@ class FullNetworkTest {
   private double backlogBytes;
   private long seenBytes;
   private long lookedNanos = scene.nowNanos();
+  private long uncountedBytes;
+  private long countedNanos = lookedNanos;
   private int looks;
   private long packets;
   private long lostPackets;
@@ -41,6 +44,10 @@ class FullNetworkTest {
 
   @Test
   void aHotTopicGetsMostOfTheNetworkAndCostsPeersFewPackets() {
+    assertAHotTopicLeavesRoom();
+  }
+
+  private void assertAHotTopicLeavesRoom() {
     crowd(HOT, 150);
     play(10, HOT);
     packets = lostPackets = 0;
@@ -259,6 +266,58 @@ class FullNetworkTest {
     backlogBytes = 0;
     play(2, HOT);
     assertEquals(0, mostLacking(stayer));
+  }
+
+  @Test
+  @KnownBug("vanished-viewers-hold-the-window")
+  void norDoThoseWhoVanishOnABusyHost() {
+    capacity = 100 * CAPACITY;
+    peersBytesASecond = 8_000_000;
+    crowd(HOT, 1000).forEach(Scene.Reader::vanish);
+    var stayers = crowd(HOT, 20);
+    crowd(HOT, 1000).forEach(Scene.Reader::vanish);
+
+    scene.topics.publish(HOT, new byte[250_000]);
+    scene.passInNaps(5000);
+
+    assertEquals(0, mostLacking(stayers), "events that those who stayed lack");
+  }
+
+  @Test
+  @KnownBug("deflated-events-pay-in-full")
+  void aProjectWhoseEventsDeflateStaysOnTimeWithinItsShare() {
+    crowd(HOT, 200);
+    var quiet = crowd(QUIET, 100);
+    quiet.forEach(it -> it.deflatesToAHundredth = true);
+
+    for (int second = 0; second < 40; second++) {
+      scene.topics.publish(QUIET, new byte[40_000]);
+      play(1, HOT);
+    }
+
+    long lacking = 40 - events(quiet.getLast());
+    assertTrue(lacking <= 2, "it is " + lacking + " s behind");
+  }
+
+  @Test
+  @KnownBug("slow-counters-hide-a-full-network")
+  void aCardThatCountsOnceASecondStillMakesRoomForPeers() {
+    scene.useNetwork(this::lookAtSlowCounters);
+
+    assertAHotTopicLeavesRoom();
+  }
+
+  /** The kernel's own counts of packets and losses are fresh. The card's count of bytes is not. */
+  private SentTraffic lookAtSlowCounters() {
+    var traffic = look();
+    uncountedBytes += traffic.bytes();
+    long counted = 0;
+    if (scene.nowNanos() - countedNanos >= 1_000_000_000) {
+      counted = uncountedBytes;
+      uncountedBytes = 0;
+      countedNanos = scene.nowNanos();
+    }
+    return new SentTraffic(counted, traffic.packets(), traffic.lostPackets());
   }
 
   private List<Scene.Reader> crowd(Topic topic, int viewers) {

@@ -148,10 +148,17 @@ final class Scene {
     private long unreadBytes;
     private int unflushed;
     private boolean stalled;
+    private boolean hasVanished;
 
     /** Its next write blocks. */
     void stall() {
       stalled = true;
+    }
+
+    /** Nothing that it is sent leaves the host, and its socket stays open. */
+    void vanish() {
+      stalled = true;
+      hasVanished = true;
     }
 
     void resume() {
@@ -189,7 +196,7 @@ final class Scene {
         bytes /= 100;
         delivery.noteShrunk(bytes);
       }
-      sentBytes += bytes;
+      if (!hasVanished) sentBytes += bytes;
       if (stalled) unreadBytes += bytes;
       else takenBytes += bytes;
       unflushed++;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import lantern.KnownBug;
 import lantern.edge.delivery.SentTraffic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -55,6 +56,17 @@ class HostTrafficTest {
     refused += 1000;
     write(false);
     assertEquals(new SentTraffic(9_000_000, 10_000, 1000), traffic.get());
+  }
+
+  @Test
+  @KnownBug("stacked-device-hides-a-full-queue")
+  void soItIsUnderABond() throws IOException {
+    var traffic = started();
+    left += 18_000;
+    refused += 6000;
+    write(true);
+
+    assertNotEquals(0, traffic.get().lostPackets(), "packets that count as lost");
   }
 
   @Test

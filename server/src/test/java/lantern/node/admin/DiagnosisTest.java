@@ -1,10 +1,14 @@
 package lantern.node.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import lantern.KnownBug;
 import lantern.node.admin.ClusterView.Problem;
 import lantern.node.admin.ClusterView.RegionView;
 import lantern.node.admin.ReplicaState.Feed;
@@ -125,6 +129,37 @@ class DiagnosisTest {
     sydney.homes = List.of(new Home("sydney", "cut_off", 9000L, 0, 0, 0, 0));
     assertProblems(
         "the disk refuses writes; its log says why. Check its space, inodes (df -i), quota and mount options");
+  }
+
+  /** Lisbon still gets Sydney's packets, and Sydney none of Lisbon's. */
+  @Test
+  @KnownBug("one-way-cut-blames-disks")
+  void aOneWayCutIsBlamedOnTheNetwork() {
+    lisbon.homes = List.of(new Home("sydney", "cut_off", 9000L, 0, 0, 0, 0));
+    sydney.homes = List.of(new Home("lisbon", "cut_off", 9000L, 0, 0, 0, 0));
+    lisbon.peers = peers(List.of(), List.of("sydney"));
+    sydney.peers = peers(List.of(), List.of());
+
+    var view = ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0), sydney.view(0)));
+
+    assertFalse(view.problems().isEmpty());
+    view.problems().forEach(it -> assertTrue(it.what().contains("the network"), it.what()));
+  }
+
+  /** Fifteen hold every lane until they restart. Only the newcomer stands in a column. */
+  @Test
+  @KnownBug("new-columns-look-lost")
+  void aSixteenthReplicaLosesNoColumn() {
+    var region = new States("lisbon", 16);
+    var answers = new ArrayList<>(region.view(0).replicas());
+    region.column = new ReplicaState.Column(0, 2, true, 0, List.of(1, 0));
+    answers.set(15, region.view(0).replicas().getLast());
+
+    var view =
+        ClusterView.of(
+            Instant.EPOCH, List.of(new RegionView("lisbon", 8, answers), sydney.view(0)));
+
+    view.problems().forEach(it -> assertFalse(it.what().contains("whole keeper"), it.what()));
   }
 
   private static Peers peers(List<String> unresolved, List<String> heardRegions) {

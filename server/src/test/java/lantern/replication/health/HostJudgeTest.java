@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import lantern.KnownBug;
 import lantern.replication.health.HealthBeat.State;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,15 @@ class HostJudgeTest {
     neighbours.set(29, beat(waits(50), 500));
 
     assertEquals(Stall.NONE, verdict(own(waits(50), 500)));
+  }
+
+  @Test
+  @KnownBug("upgraded-replica-is-called-sick")
+  void butNotAmongNeighboursThatWaitAsLongAndDoNotTellTheirHosts() {
+    var older = new HealthBeat(false, State.WELL, 1, waits(50), 0, null, Allotment.UNTOLD, 0);
+    Collections.fill(neighbours, older);
+
+    assertEquals(Stall.NONE, verdict(own(waits(50), 400)));
   }
 
   @Test

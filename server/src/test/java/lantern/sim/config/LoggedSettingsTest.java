@@ -469,6 +469,20 @@ class LoggedSettingsTest {
 
   @Test
   void aDrillsOrderBarsThatRegionUntilTheNextOrder() {
+    assertBarredUntilAnOrderThatCostsNoEvent(startOneOnADrillsFolder());
+  }
+
+  @Test
+  @KnownBug("stray-folder-bars-a-region")
+  void aDrillsFolderBarsNoRegion() {
+    startOneOnADrillsFolder();
+
+    assertTrue(
+        files.inForce(abroad).config().topology().keeps(abroad.region, home), "it is barred");
+  }
+
+  /** Gives an event that was stored before. */
+  private Cursor startOneOnADrillsFolder() {
     start(first);
     var narrow = first.with(nowhere);
     var endTheDrill = backUp(world.machines, first);
@@ -486,8 +500,7 @@ class LoggedSettingsTest {
 
     files.start(voters.getLast().kill(), first, drilled);
     world.runFor(ofSeconds(15));
-
-    assertBarredUntilAnOrderThatCostsNoEvent(earlier);
+    return earlier;
   }
 
   @Test

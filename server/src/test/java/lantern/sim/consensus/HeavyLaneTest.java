@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.peer.Service;
@@ -53,13 +54,24 @@ class HeavyLaneTest {
 
   @Test
   void allItsForwardersFreeze() {
+    assertFrozenForwardersCostUnder(700);
+  }
+
+  private void assertFrozenForwardersCostUnder(int millis) {
     start(20);
     var frozen = lastSenders.values().stream().distinct().filter(it -> it != leader).toList();
     long term = world.group(leader, lane).term();
     frozen.forEach(it -> it.process.pause());
     load(3, EVENT_BYTES);
-    assertAllStoredWithin(700);
+    assertAllStoredWithin(millis);
     assertEquals(term, world.group(leader, lane).term());
+  }
+
+  /** {@link ForwardingTest} asks as much of a light lane. */
+  @Test
+  @KnownBug("frozen-forwarder-delays-followers")
+  void andCostAPublishLittle() {
+    assertFrozenForwardersCostUnder(80);
   }
 
   @Test

@@ -174,8 +174,8 @@ class ThinHostTest {
 
   @Test
   @KnownBug("thin-link-moves-lanes")
-  void alsoOnTheFirstSeedIfTheLinkHasNoQueue() {
-    assertEquals(0, secondsWithLanesMoved(1, 0));
+  void alsoIfTheLinkHasNoQueue() {
+    for (long seed = 1; seed <= 16; seed++) assertEquals(0, secondsWithLanesMoved(seed, 0));
   }
 
   private long secondsWithLanesMoved(long seed, int queueMillis) {

@@ -1,5 +1,6 @@
 package lantern.sim.people;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static lantern.sim.Offboarding.token;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.List;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.identity.TokenId;
 import lantern.base.revoked.Revocation;
 import lantern.edge.revocation.RequestPasses.Ruling;
@@ -48,6 +50,19 @@ class OperatorsTokensTest {
     var revocation = Revocation.ofUser("op", fresh.issuedAtSeconds() + 1);
     revoker.insist(world.in(0).getFirst(), revocation, world.topology.regions());
     assertFalse(usesOf(fresh).contains(Use.WRITING));
+  }
+
+  @Test
+  @KnownBug("cut-off-replica-obeys-a-revoked-token")
+  void aRevokedTokenMayNotEvenRepair() {
+    world.isolate(List.of(apart));
+    usesOf(dismissed);
+    var revocation = Revocation.ofUser("op", dismissed.issuedAtSeconds() + 1);
+    revoker.insist(world.in(0).getFirst(), revocation, world.topology.regions());
+
+    world.runFor(ofMinutes(2));
+
+    assertFalse(usesOf(dismissed).contains(Use.REPAIRING), "it may still change the voters");
   }
 
   private TokenId issuedNow() {

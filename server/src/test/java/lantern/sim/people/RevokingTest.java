@@ -152,15 +152,27 @@ class RevokingTest {
   @Test
   void anOnlyHomeThatIsRebuiltRevivesNoUndatedToken() {
     try (var alone = new World(Settings.of(3), 1)) {
-      var all = new Revoker(alone);
-      rebuild(alone, all, 400);
-      all.insist(
-          alone.machines.getFirst(), Revocation.ofUser("ana", 200), alone.topology.regions());
-      rebuild(alone, all, 800);
-      var undated = all.hold(token("ana", null, 0), alone.machines);
-      alone.runFor(ofSeconds(20));
-      assertEquals(0, undated.uses);
+      assertARebuildRevivesNoUndatedToken(alone, new Revoker(alone));
     }
+  }
+
+  @Test
+  @KnownBug("undated-token-revives-at-level-3")
+  void norDoesOneAtLevelThree() {
+    try (var alone = new World(Settings.of(3), 1)) {
+      var all = new Revoker(alone);
+      all.stayAtLevelThree();
+      assertARebuildRevivesNoUndatedToken(alone, all);
+    }
+  }
+
+  private static void assertARebuildRevivesNoUndatedToken(World alone, Revoker all) {
+    rebuild(alone, all, 400);
+    all.insist(alone.machines.getFirst(), Revocation.ofUser("ana", 200), alone.topology.regions());
+    rebuild(alone, all, 800);
+    var undated = all.hold(token("ana", null, 0), alone.machines);
+    alone.runFor(ofSeconds(20));
+    assertEquals(0, undated.uses, "uses of the revoked token");
   }
 
   @Test

@@ -86,6 +86,19 @@ class TabVersionsTest {
   }
 
   @Test
+  @KnownBug("late-join-brings-a-left-tab-back")
+  void notEvenIfTheyHoldItsFirstJoin() {
+    open(Settings.of(3));
+    Guest bob = join(follower());
+    bob.leave();
+    world.runFor(ofSeconds(5));
+
+    bob.joinOnAnAbandonedConnection(leader());
+
+    anaCounts(1, ofSeconds(10));
+  }
+
+  @Test
   void norDoTheyTakeItsStateBack() {
     open(Settings.of(3));
     var host = follower();

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A home whose own network or disks are slow, but quick enough for what it is offered. */
 class ModestHomeTest {
   @AutoClose private World world;
+  private long seed = 1;
 
   @Test
   void theLargestRequestIsStoredWithNoElectionAtAHundredMegabits() {
@@ -47,6 +48,10 @@ class ModestHomeTest {
   @Test
   @KnownBug("large-array-in-a-large-region")
   void alsoWhereFollowersPassEntriesOn() {
+    for (; seed <= 16; seed++) assertLargeArraysCauseNoElectionAmongSixteen();
+  }
+
+  private void assertLargeArraysCauseNoElectionAmongSixteen() {
     begin(16);
     capEachHost(40_000_000);
     world.author.start(ofMillis(25).toNanos());
@@ -69,7 +74,7 @@ class ModestHomeTest {
   @Test
   @KnownBug("slow-syncs-get-503")
   void norWhereItsLeadersAreAsSlow() {
-    assertNeverLostWithSlowSyncs(3, 0);
+    for (; seed <= 4; seed++) assertNeverLostWithSlowSyncs(3, 0);
   }
 
   /** Of several replicas the first dies, so that every commit needs a slow one. */
@@ -332,7 +337,8 @@ class ModestHomeTest {
   }
 
   private void begin(int replicas) {
-    world = World.running(Settings.of(replicas).withLanes(8), 1).runFor(ofSeconds(5));
+    if (world != null) world.close();
+    world = World.running(Settings.of(replicas).withLanes(8), seed).runFor(ofSeconds(5));
   }
 
   private void runWith(AdmissionController door, Duration time) {

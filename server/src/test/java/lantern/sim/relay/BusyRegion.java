@@ -28,10 +28,12 @@ final class BusyRegion implements AutoCloseable {
   /** What a limited host can carry, as a multiple of its calm need. */
   double headroom = 2.5;
 
+  long seed = 1;
+
   private long slowestPublishMillis;
 
   void start(int replicas, int feed) {
-    feeds = new Feeds(Settings.of(1, replicas), LISBON, SYDNEY).loadUnevenly(feed);
+    feeds = Feeds.settled(Settings.of(1, replicas), seed, LISBON, SYDNEY).loadUnevenly(feed);
     world = feeds.world;
     far = world.in(1);
   }

@@ -9,10 +9,13 @@ class FullHostsTest {
   @Test
   @KnownBug("backlog-fills-thin-hosts")
   void publishesStayQuickOnHostsOfUnderTenMegabits() {
-    try (var busy = new BusyRegion()) {
-      busy.start(3, BusyRegion.FEED / 4);
-      busy.limit(HostCosts::limitNetwork);
-      busy.assertHeals(20);
+    for (long seed = 1; seed <= 8; seed++) {
+      try (var busy = new BusyRegion()) {
+        busy.seed = seed;
+        busy.start(3, BusyRegion.FEED / 4);
+        busy.limit(HostCosts::limitNetwork);
+        busy.assertHeals(20);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package lantern.sim.relay;
 
+import static java.time.Duration.ofMillis;
 import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.OREGON;
 import static lantern.sim.Feeds.SYDNEY;
@@ -9,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.sim.Delays;
 import lantern.sim.Feeds;
@@ -53,6 +55,24 @@ class HealingTest {
     heal(5);
 
     assertBelow(2000, worstP99(far, 5));
+  }
+
+  @Test
+  @KnownBug("backlog-of-arrays-crawls")
+  void aBacklogOfLargeArraysIsClearedAsQuicklyThoughItsLaneFallsQuiet() {
+    feeds = new Feeds(Settings.of(1, 1).withLanes(2), LISBON, SYDNEY);
+    try (var world = feeds.world) {
+      var heal = feeds.loadUnevenly(6000).run(5).cut(LISBON, 1);
+      for (int megabytes = 0; megabytes < 50; megabytes++) {
+        var array = Stream.generate(() -> world.author.noise(world.topics.getFirst(), 40_000));
+        world.publish(world.machines.getFirst(), array.limit(25).toList());
+        world.runFor(ofMillis(200));
+      }
+      feeds.run(1);
+      heal.run();
+
+      assertBelow(1000, feeds.run(20).lagMillis(world.machines.getLast()));
+    }
   }
 
   /** About half of all seeds miss the aim. None may miss it by more than a round trip. */

@@ -1,9 +1,13 @@
 package lantern.sim.relay;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.MUMBAI;
+import static lantern.sim.Feeds.OREGON;
 import static lantern.sim.Feeds.SYDNEY;
+import static lantern.sim.Feeds.VIRGINIA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -58,6 +62,74 @@ class OddPathsTest {
     heal.run();
     world.runUntil("the other side has it too", unfed::hasEverything);
     assertEquals(0, world.relayJudge.secondCopies());
+  }
+
+  @Test
+  @KnownBug("isolated-replica-keeps-readers")
+  void aReplicaThatLosesAllItsPeersSendsItsReadersAwayOrKeepsTheirEvents() {
+    var settings = Settings.of(3).withLanes(1).withRetention(ofSeconds(10), ofMinutes(30));
+    world = World.running(settings, 1).runFor(ofSeconds(3));
+    var alone = world.machines.getLast();
+    var viewer = world.view(world.topics, List.of(alone));
+    var heal = world.runFor(ofSeconds(1)).isolate(List.of(alone));
+
+    world.runFor(ofSeconds(5)).publish(world.machines.getFirst(), world.topics.getFirst());
+    world.runFor(ofSeconds(45));
+    boolean wasReady = alone.process.isReady();
+    heal.run();
+    world.runFor(ofSeconds(15));
+
+    assertTrue(!wasReady || viewer.resets.isEmpty(), "it stayed ready, and sent " + viewer.resets);
+  }
+
+  @Test
+  @KnownBug("one-way-mtu-stays-ready")
+  void aReplicaWhoseLargePacketsAreLostIsUnreadyIfItCannotPublish() {
+    world = World.running(Settings.of(3).withLanes(8), 1).runFor(ofSeconds(3));
+    var faulty = world.machines.getFirst();
+    var sound = world.machines.subList(1, 3);
+    sound.forEach(it -> world.wires.path(faulty, it).losesFullPackets = true);
+
+    var outcomes = new ArrayList<Outcome>();
+    for (int tenth = 0; tenth < 600; tenth++) {
+      var via = world.machines.get(tenth % 3);
+      boolean counts = tenth >= 200 && via.equals(faulty) && faulty.process.isReady();
+      var draft = world.author.noise(world.any(world.topics), 2000);
+      world.author.publish(via, List.of(draft), counts ? outcomes::addAll : _ -> {});
+      world.runFor(ofMillis(100));
+    }
+
+    outcomes.removeIf(Outcome.Stored.class::isInstance);
+    assertEquals(0, outcomes.size(), "publishes that it failed while it was ready");
+  }
+
+  @Test
+  @KnownBug("one-way-cut-on-the-detour")
+  void publishesGoByAThirdWayIfTheSecondIsCutOneWay() {
+    for (long seed = 1; seed <= 4; seed++) {
+      var settings = Settings.of(1, 1, 1, 1).withLanes(2);
+      var feeds = Feeds.settled(settings, seed, LISBON, VIRGINIA, OREGON, MUMBAI);
+      world = feeds.world;
+      var topic =
+          world
+              .topicsOf(world.topology.lanes(world.in(VIRGINIA).getFirst().region).getFirst())
+              .getFirst();
+      var outcomes = new ArrayList<Outcome>();
+      for (int i = 0; i < 200; i++) {
+        if (i == 100) {
+          feeds.cut(LISBON, VIRGINIA);
+          world.cutOneWay(world.in(OREGON), world.in(VIRGINIA));
+        }
+        world.author.publish(
+            world.machines.getFirst(), List.of(world.author.draft(topic)), outcomes::addAll);
+        world.runFor(ofMillis(40));
+      }
+      feeds.run(5);
+
+      assertEquals(
+          200, outcomes.stream().filter(Outcome.Stored.class::isInstance).count(), "stored");
+      world.close();
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
@@ -97,6 +98,20 @@ class StaleListsTest {
     heal.run();
     world.runFor(ofSeconds(3));
     assertNoLeak();
+  }
+
+  @Test
+  @KnownBug("barred-replica-serves-its-copy")
+  void andServeNothingUntilThen() {
+    missTheOrder();
+    world.isolate(stale);
+    stale.forEach(it -> files.start(it, wide));
+    var topic = world.topics.getFirst();
+
+    var viewer = world.view(List.of(topic), List.of(abroad));
+    world.runFor(ofSeconds(20));
+
+    assertEquals(0, viewer.seq(topic), "events that the barred region served");
   }
 
   @Test

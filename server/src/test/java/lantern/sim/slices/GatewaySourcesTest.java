@@ -1,5 +1,6 @@
 package lantern.sim.slices;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import lantern.KnownBug;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Layout;
@@ -48,6 +50,18 @@ class GatewaySourcesTest {
     region = world.in(replicas.length - 1);
     gateway = world.addGateway(region.getFirst().region);
     world.settle().runFor(ofSeconds(3));
+  }
+
+  @Test
+  @KnownBug("slow-handshakes-starve-a-gateway")
+  void aNewGatewayGetsASourceThoughEachHandshakeIsSlow() {
+    begin(Layout.DEFAULT, 1);
+    gateway.kill(false);
+    world.wires.path(gateway, region.getFirst()).delayNanos = ofMillis(800).toNanos();
+
+    gateway.start();
+
+    world.runUntil("it has a source", () -> gateway.report().replica().isPresent());
   }
 
   @Test

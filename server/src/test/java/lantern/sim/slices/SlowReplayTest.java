@@ -1,13 +1,20 @@
 package lantern.sim.slices;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.groupingBy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 import lantern.sim.Machine;
@@ -58,6 +65,31 @@ class SlowReplayTest {
     begin(small);
 
     replay(world.machines.getFirst(), 0, 12);
+  }
+
+  @Test
+  @KnownBug("replay-holds-only-its-lane")
+  void aYoungCursorOutlastsItsConnectionsReplayOfAnotherLane() {
+    world = World.running(settings().withLanes(2), 1);
+    var replica = world.machines.getFirst();
+    var lanes = world.topology.lanes();
+    var many =
+        IntStream.range(0, 1000).mapToObj(i -> Topic.parse("lisbon/team/" + i).orElseThrow());
+    var byLane = many.collect(groupingBy(it -> it.lane(world.topology)));
+    var topics = new ArrayList<>(byLane.get(lanes.getFirst()).subList(0, 400));
+    topics.add(byLane.get(lanes.getLast()).getLast());
+    for (int i = 0; i < 12; i++)
+      world.publish(replica, topics.stream().map(it -> world.author.noise(it, 3000)).toList());
+    world.runFor(ofSeconds(15));
+
+    var viewer = world.view(topics, List.of(replica));
+    for (int read = 0; read < 2000; read++) {
+      viewer.readOnce();
+      world.runFor(ofMillis(60));
+    }
+
+    assertEquals(List.of(), viewer.resets);
+    assertTrue(viewer.hasEverything());
   }
 
   private static Settings settings() {
