@@ -7,7 +7,7 @@ The simulator passed the first fence while twelve scripts broke it on real proce
 | It was | Now |
 |---|---|
 | `Nemesis.emptyIfStranded` emptied a restored home that stayed fenced | Gone |
-| `Nemesis.emptyRefusedBackups` emptied a new machine that refused a damaged backup | Gone. A machine that inherits a damaged one's backups counts as damaged, like that one |
+| `Nemesis.emptyRefusedBackups` emptied a new machine that refused a damaged backup | Gone. A machine that is restored from a damaged one's backups counts as damaged, like that one |
 | `isMissingFromFiles` let a sound home stand aside | Gone |
 | Any replica could be fenced beside one that had been restored | Gone. Only one that the script gave a wrong file, an unmarked folder of an earlier life, or damage may be. An empty one may also stop while it records a new number |
 | `Homecomings.isForgotten` switched off old machines that no disk remembered | Gone. Each must be fenced in the end, if its file lists any region's present machines |
@@ -42,8 +42,18 @@ Seed 112 broke "no fenced folder commits again". Three milliseconds after it was
 
 Seed 9800239 was the script's fault. It marked a folder that was empty, where a real `touch` finds no `lanes`.
 
-## Two corrections to the simulator
+## Scenarios that changed or went
 
+| Under 0.8.0 | Now |
+|---|---|
+| A replaced home that was emptied formed again beside a region with a stale file | It waits for a region that has the file, or for `--unconfirmed` |
+| One disk of the new home that went back to before the order joined again | It stays fenced until it is marked or emptied |
+| A home that never stopped was replaced at once | Running replicas refuse the file until it stops |
+| A late answer of a wiped machine, and a drill's list of replaced homes in a folder that never formed | Both went. No answer or folder names a tenure to end |
+
+## Corrections to the simulator
+
+- An old machine whose dials lead nowhere does not count as reaching a region.
 - It dropped a datagram only if the receiver refused the sender. A real session ends when either side closes its link, so a region seemed to send pieces to a machine that it refused.
 - Two listed machines have no link while a raised number has yet to reach them both. The judges of pullers and second copies now take that for a cut.
 

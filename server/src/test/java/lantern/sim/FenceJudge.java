@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Lives;
 import lantern.base.cluster.Region;
 
 /** Holds every replica against the fence's promise: old machines stop, and no other does. */
@@ -84,6 +85,7 @@ final class FenceJudge implements Watcher {
     var machine = process.machine;
     int present = world.topology.life(machine.region);
     if (process.topology.life(machine.region) != present) return true;
+    if (present == Lives.FIRST) return false;
     var folder = process.disk.life().kept();
     // An empty folder stops while it records the number that its file has just been given.
     if (!machine.hasCommittedItsHome() && !folder.isFenced()) return true;

@@ -54,7 +54,9 @@ final class Homecomings implements Watcher {
     while (!due.isEmpty()) run(due.iterator().next());
     world.oldMachines.forEach(Machine::start);
     // The guide's step for a replica that still hears the old home, and so refuses the file.
-    world.machines.stream().filter(Host::refusesItsFile).forEach(it -> it.kill().start());
+    if (world.oldMachines.stream()
+        .anyMatch(it -> it.isUp() && !it.isStandby && !it.process.isFenced()))
+      world.machines.stream().filter(Host::refusesItsFile).forEach(it -> it.kill().start());
     world.time.after(SECONDS.toNanos(5), this::beginIfNobodyCanConfirm);
   }
 

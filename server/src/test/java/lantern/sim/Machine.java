@@ -76,6 +76,9 @@ public final class Machine extends Host {
   /** Its own home's files were damaged. That may lie unseen for good. */
   boolean wasDamaged;
 
+  /** It has inherited the backups of a machine that was damaged. */
+  boolean hasDamagedBackups;
+
   /** Its disk has been emptied or put back at some time. */
   boolean wasReplaced;
 
@@ -292,6 +295,7 @@ public final class Machine extends Host {
 
   private Machine putBack(Snapshot snapshot, Runnable replacement) {
     replaceDisk(replacement);
+    wasDamaged |= hasDamagedBackups;
     hasOldFolder = snapshot.life < world.topology.life(region);
     wasRestored = true;
     return this;

@@ -247,9 +247,16 @@ final class Silences {
   }
 
   /** Two listed machines have no link while a raised number has yet to reach them both. */
-  private static boolean areAtOdds(Machine one, Machine other) {
+  private boolean areAtOdds(Machine one, Machine other) {
     if (!one.isUp() || !other.isUp() || one.isOld || other.isOld) return false;
+    if (isInPresentLife(one.process) && isInPresentLife(other.process)) return false;
     return one.process.shuns(other.process) || other.process.shuns(one.process);
+  }
+
+  private boolean isInPresentLife(Instance process) {
+    return process.topology.lives().equals(world.topology.lives())
+        && process.life() == world.topology.life(process.host.region)
+        && process.replica.fence().shown().isConfirmed();
   }
 
   private static boolean isFull(SharedCap cap) {

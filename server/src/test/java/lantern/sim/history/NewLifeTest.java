@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.base.cluster.Residency;
@@ -275,14 +276,64 @@ class NewLifeTest extends LostHome {
     sites.forEach(it -> assertFalse(it.hasFormed()));
   }
 
-  @Test
-  void anUnconfirmedHomeThatWasGivenUpIsFencedByTheNextNumber() {
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "the other region restarts", "it looks restored"})
+  void anUnconfirmedHomeThatWasGivenUpIsFencedByTheNextNumber(String meanwhile) {
     create(3, 1);
     var abandoned = abandonOneAndLoseTheNext();
+    switch (meanwhile) {
+      case "the other region restarts" -> far.forEach(it -> it.kill().start());
+      case "it looks restored" ->
+          abandoned.machines.forEach(it -> it.revert(it.snapshot()).start());
+      default -> {}
+    }
+    world.runFor(ofSeconds(3));
 
     abandoned.mend.run();
 
     assertFencedForGood(abandoned.machines);
+    world.in(home).forEach(Machine::start);
+    assertUndisturbedFor(PROMISED);
+  }
+
+  @Test
+  void aListedHomeThatFormsAgainOutOfReachGoesOnBeforeItIsDialled() {
+    create(3, 1);
+    var second = loseAndReplace(true).fresh;
+    var mend = world.cut(second, far);
+    second.forEach(Machine::wipe);
+    world.orders.keepGiving();
+    second.forEach(Machine::start);
+    store(second.getFirst());
+    world.runFor(ofSeconds(15));
+    var dials = second.stream().map(it -> world.wires.path(far.getFirst(), it)).toList();
+    dials.forEach(it -> it.hasStaleName = true);
+
+    mend.run();
+    world.runFor(ofMillis(1500));
+    dials.forEach(it -> it.hasStaleName = false);
+
+    assertUndisturbedFor(PROMISED);
+  }
+
+  /** The third region has been told of the new life, but still lists the first machines. */
+  @Test
+  void oneThatIsEmptiedWaitsWhileOnlyAStaleRegionIsInReach() {
+    create(3, 1, 1);
+    old.forEach(Machine::cutPower);
+    var replacement = new Replacement(world, home, true);
+    far.forEach(Machine::takeNewFile);
+    var fresh = replacement.form().fresh;
+    store(far.getFirst());
+    world.runFor(PROMISED).cut(fresh, far);
+
+    fresh.forEach(Machine::wipe);
+    fresh.forEach(Machine::start);
+    world.runFor(ofSeconds(20));
+
+    assertWaitsForConfirmation(fresh);
+    world.in(2).forEach(Machine::takeNewFile);
+    store(fresh.getFirst());
   }
 
   /** Its session comes up, while the link that would fence it is yet to be dialled. */
@@ -354,24 +405,42 @@ class NewLifeTest extends LostHome {
     return new Abandoned(unseen.fresh, mend);
   }
 
-  /** The guide is practised far away, on a backup of the other region too. */
   @Test
   void aFolderFromADrillFencesNobody() {
-    create(3, 3);
-    var stray = far.getLast();
-    try (var drill = World.running(Settings.of(3, 3), 1)) {
-      drill.in(0).forEach(Machine::cutPower);
-      new Replacement(drill, home, true).carryOut();
-      drill.settle().runFor(PROMISED);
-      world.judge.historyIsLost = true;
-
-      stray.cutPower().restoreBlocks(drill.in(1).getLast().kill().snapshot()).start();
-    }
+    var stray = startOnAFolderFromADrill(3, Machine::restoreBlocks);
 
     assertUndisturbedFor(ofSeconds(20));
     stray.wipe();
     old.forEach(it -> it.kill().start());
     world.settle();
+  }
+
+  @Test
+  void andACopyOfOneJoinsItsRegion() {
+    startOnAFolderFromADrill(3, Machine::restore);
+
+    assertUndisturbedFor(ofSeconds(10));
+    world.settle();
+  }
+
+  @Test
+  void aRegionThatIsRestoredFromOneWorksWithTheRealHome() {
+    var restored = startOnAFolderFromADrill(1, Machine::restore);
+
+    store(restored);
+  }
+
+  /** The guide is practised far away, on a backup of the other region too. */
+  private Machine startOnAFolderFromADrill(
+      int replicas, BiFunction<Machine, Machine.Snapshot, Machine> put) {
+    create(3, replicas);
+    try (var drill = World.running(Settings.of(3, replicas), 1)) {
+      drill.in(0).forEach(Machine::cutPower);
+      new Replacement(drill, home, true).carryOut();
+      drill.runFor(PROMISED);
+      world.judge.historyIsLost = true;
+      return put.apply(far.getLast().cutPower(), drill.in(1).getLast().kill().snapshot()).start();
+    }
   }
 
   @Test
