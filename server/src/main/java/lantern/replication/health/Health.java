@@ -37,7 +37,7 @@ public final class Health implements Endpoint {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
   /** The fast beat. While its work hardly waits it is judged as often. */
-  private static final long BEAT_NANOS = MILLISECONDS.toNanos(100);
+  static final long BEAT_NANOS = MILLISECONDS.toNanos(100);
 
   /** Bytes that were sent this shortly before a beat serve in its place. */
   private static final long JUST_SENT_NANOS = MILLISECONDS.toNanos(30);

@@ -14,7 +14,7 @@ final class Slowness {
   private static final long CLEARLY_STARVED_NANOS = MILLISECONDS.toNanos(100);
 
   /** Longer than a beat, so that a neighbour which was starved at the same moment has said so. */
-  private static final long STARVED_FOR_NANOS = MILLISECONDS.toNanos(150);
+  private static final long STARVED_FOR_NANOS = Health.BEAT_NANOS * 3 / 2;
 
   /** More than cold code, a marking cycle or a backlog makes work wait. */
   private static final Limit OVERWORKED = new Limit(3, MILLISECONDS.toNanos(200));

@@ -192,6 +192,34 @@ class NewLifeTest extends LostHome {
   }
 
   @Test
+  @KnownBug("first-life-drill-takes-publishes")
+  void norDoesADrillOfARestoreInAFirstLife() {
+    drillUnderTheRealNumber(true);
+  }
+
+  @Test
+  @KnownBug("first-life-drill-takes-publishes")
+  void norOneThatFormsThereUnconfirmed() {
+    drillUnderTheRealNumber(false);
+  }
+
+  private void drillUnderTheRealNumber(boolean restores) {
+    create(3, 1);
+    world.wires.answersCallers = true;
+    world.judge.historyIsLost = true;
+    var site = new StandbySite(world, home);
+    site.machines.forEach(it -> it.ownFile = world.topology.copy());
+    if (restores) site.machines.getFirst().restore(old.getFirst().snapshot()).mark();
+    else site.keepOrdering(Orders.Kind.UNCONFIRMED);
+    site.machines.forEach(Machine::start);
+    world.runFor(ofSeconds(10));
+
+    old.forEach(Machine::kill);
+
+    assertNothingIsStoredThrough(far.getFirst());
+  }
+
+  @Test
   void aReplacementThatWasGivenUpAcknowledgesNothing() {
     create(3, 1);
     old.forEach(Machine::kill);
