@@ -14,11 +14,11 @@ import lantern.node.admin.Json;
 import lantern.replication.fence.Fence;
 import lantern.replication.fence.FormerFence;
 
-/** Reads the file {@code fence}, in which release 0.8.0 kept the homes that it had replaced. */
+/** The file {@code fence}, which names the homes that release 0.8.0 replaced, in its format. */
 final class FormerFenceFile {
   private static final System.Logger LOG = System.getLogger(FormerFenceFile.class.getName());
 
-  record Row(String home, long tenure) {
+  record Row(String home, long tenure, List<String> machines, List<String> fenced) {
     Row {
       requireNonNull(home);
     }
@@ -26,7 +26,12 @@ final class FormerFenceFile {
 
   private record Footing(long asideTenure) {}
 
-  private record Contents(List<Row> replaced, List<Row> heirs, Footing footing) {
+  private record Contents(
+      List<Row> replaced,
+      List<Row> heirs,
+      List<Object> found,
+      List<Object> places,
+      Footing footing) {
     Contents {
       requireNonNull(footing);
       replaced = List.copyOf(replaced);
@@ -39,8 +44,10 @@ final class FormerFenceFile {
   /** Its name once the folder has been copied, since it may then be a drill's. */
   private final Path doubted;
 
-  private Contents contents = new Contents(List.of(), List.of(), new Footing(0));
+  private Contents contents = contentsOf(FormerFence.NONE);
   private boolean isDoubted;
+  private FormerFence saved = FormerFence.NONE;
+  private boolean isFailing;
 
   /** A damaged file says nothing. A read that fails proves no damage, so it throws. */
   FormerFenceFile(Path data) throws IOException {
@@ -58,6 +65,7 @@ final class FormerFenceFile {
     }
     try {
       contents = Json.read(bytes, Contents.class);
+      if (!isDoubted) saved = former();
     } catch (IOException _) {
       LOG.log(Level.WARNING, "{0} is damaged, so it asks its peers what was replaced", found);
     }
@@ -67,6 +75,7 @@ final class FormerFenceFile {
   void noteCopy() {
     if (isDoubted || Files.notExists(file)) return;
     isDoubted = true;
+    saved = FormerFence.NONE;
     try {
       Files.move(file, doubted, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {
@@ -84,6 +93,30 @@ final class FormerFenceFile {
 
   void tell(Fence fence) {
     fence.recall(former(), contents.footing.asideTenure, isDoubted);
+  }
+
+  /** Keeps what peers have told it, or the lists would go with the last disk that 0.8.0 wrote. */
+  void save(FormerFence newest) {
+    if (newest.equals(saved)) return;
+    try {
+      SmallFiles.replace(file, Json.write(contentsOf(newest)));
+      saved = newest;
+      isFailing = false;
+    } catch (IOException failure) {
+      LOG.log(isFailing ? Level.DEBUG : Level.WARNING, "cannot write {0}: {1}", file, failure);
+      isFailing = true;
+    }
+  }
+
+  private static Contents contentsOf(FormerFence former) {
+    return new Contents(
+        toStore(former.ended()), toStore(former.heirs()), List.of(), List.of(), new Footing(0));
+  }
+
+  private static List<Row> toStore(List<FormerFence.Row> rows) {
+    return rows.stream()
+        .map(it -> new Row(it.home().name(), it.tenure(), List.of(), List.of()))
+        .toList();
   }
 
   private static List<FormerFence.Row> rowsOf(List<Row> rows) {

@@ -112,6 +112,11 @@ public final class Fence implements Endpoint {
     judgeOwn();
   }
 
+  /** What the next process should {@link #recall}. Safe on any thread. */
+  public FormerFence former() {
+    return former;
+  }
+
   /** Whether this replica must not lead, vote, serve, or talk to any peer. Safe on any thread. */
   public boolean isFenced() {
     return isFenced;
@@ -273,16 +278,20 @@ public final class Fence implements Endpoint {
     hasAnswer = true;
     if (answer.holding().works() && answer.isConfirmed())
       known.noteUsed(answer.home(), answer.life());
-    if (answer.holding().works()
-        && former.hasHeir(answer.home())
-        && !former.hasEnded(answer.tenure()))
-      former = former.withHeir(answer.home(), answer.tenure());
+    if (speaksForItsHome(answer)) former = former.finding(answer.home(), answer.holding().tenure());
     var ours = answer.on(home);
     usedLife = Math.max(usedLife, ours.used());
     if (listsThisMachine(answer)) return;
     // A file that has both raised the number and dropped this machine needs no second.
     if (ours.filed() > life.number()) known.learn(home, ours.filed());
     isDisowned |= answer.hasBegun() && ours.filed() == life.number() && hasBegun();
+  }
+
+  /** One machine that was formed alone, by mistake, does not. */
+  private boolean speaksForItsHome(FenceMessage answer) {
+    var listed = topology.replicas(answer.home());
+    return answer.holding().works()
+        && 2 * answer.holding().voters().stream().filter(listed::contains).count() > listed.size();
   }
 
   /** A caller is believed in this alone. It has shown where it lists this replica by dialling. */
@@ -371,7 +380,7 @@ public final class Fence implements Endpoint {
         && old.life() == FenceMessage.UNNUMBERED
         && topology.has(old.home())) {
       var theirs = old.home();
-      if (old.tenure() != 0 && Math.max(known.of(theirs), topology.life(theirs)) > Lives.FIRST)
+      if (old.tenure() != 0 && known.of(theirs) > Lives.FIRST)
         told = told.ending(theirs, old.tenure());
       if (!theirs.equals(home)) yours = logs.copied(theirs).id();
       if (!theirs.equals(home) && former.wasGivenUp(theirs, old.tenure())) {

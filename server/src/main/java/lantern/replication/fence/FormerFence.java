@@ -5,10 +5,11 @@ import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.replication.history.Tenure;
 
 /**
  * What release 0.8.0 had decided. The homes that it replaced and their successors all count as life
- * 1, so only their {@linkplain lantern.replication.history.Tenure tenures} tell them apart.
+ * 1, so only their {@linkplain Tenure tenures} tell them apart.
  *
  * @param ended the tenures that it replaced
  * @param heirs those that it found at listed addresses since. Any other of their home was given up.
@@ -46,12 +47,15 @@ public record FormerFence(List<Row> ended, List<Row> heirs) {
     return new FormerFence(union(ended, more.ended), union(heirs, more.heirs));
   }
 
-  FormerFence ending(Region home, long tenure) {
-    return plus(new FormerFence(List.of(new Row(home, tenure)), List.of()));
+  /** Takes a tenure that works at its home's listed addresses. */
+  FormerFence finding(Region home, Tenure tenure) {
+    if (hasEnded(tenure.id()) || !(tenure.isOrdered() || hasHeir(home))) return this;
+    var replaced = tenure.predecessors().stream().map(it -> new Row(home, it)).toList();
+    return plus(new FormerFence(replaced, List.of(new Row(home, tenure.id()))));
   }
 
-  FormerFence withHeir(Region home, long tenure) {
-    return plus(new FormerFence(List.of(), List.of(new Row(home, tenure))));
+  FormerFence ending(Region home, long tenure) {
+    return plus(new FormerFence(List.of(new Row(home, tenure)), List.of()));
   }
 
   private static List<Row> union(List<Row> some, List<Row> more) {

@@ -8,8 +8,7 @@ import lantern.base.topic.Epoch;
 import lantern.replication.history.Tenure;
 
 /**
- * The history of its own home that a replica's folder holds. Only peers of 0.8.0 use its epoch and
- * voters.
+ * The history of its own home that a replica's folder holds.
  *
  * @param works the home has just committed, as this replica sees it
  * @param isSuspect the folder is known to be a copy, or cut short
@@ -37,7 +36,7 @@ public record Holding(
   void write(WireWriter out) {
     out.nested(
         () -> {
-          tenure.inLife(tenure.life()).write(out);
+          tenure.write(out);
           out.int64(epoch.value()).packed(voters, id -> out.text(id.name()));
           out.flag(works).flag(isSuspect);
         });

@@ -50,6 +50,18 @@ class FormerFenceFileTest {
   }
 
   @Test
+  void whatAMovedFolderLearnsAgainIsBelievedByTheNextProcess() throws IOException {
+    Files.writeString(folder.resolve("fence"), OF_0_8);
+    var file = new FormerFenceFile(folder);
+    file.noteCopy();
+
+    file.save(DECIDED);
+
+    assertEquals(DECIDED, new FormerFenceFile(folder).former());
+    assertFalse(new FormerFenceFile(folder).isDoubted());
+  }
+
+  @Test
   void aReadThatFailsIsNotTakenForAnEmptyRecord() throws IOException {
     Files.createDirectory(folder.resolve("fence"));
 

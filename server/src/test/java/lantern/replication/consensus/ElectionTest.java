@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import lantern.Warnings;
-import lantern.base.cluster.FolderLife;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -33,6 +32,7 @@ import lantern.base.topic.Epoch;
 import lantern.replication.consensus.RaftMessage.RequestVote;
 import lantern.replication.consensus.RaftMessage.RequestVoteReply;
 import lantern.replication.fence.Fence;
+import lantern.replication.fence.FirstLife;
 import lantern.replication.health.Health;
 import lantern.replication.history.Lineage;
 import lantern.sim.CountedUse;
@@ -196,20 +196,5 @@ class ElectionTest {
     host.formation.add(group);
     host.formation.waiveOrder();
     return group;
-  }
-
-  private static final class FirstLife implements FolderLife.Store {
-    @Override
-    public FolderLife kept() {
-      return FolderLife.FIRST;
-    }
-
-    @Override
-    public void keep(FolderLife next) {}
-
-    @Override
-    public boolean wasCopy() {
-      return false;
-    }
   }
 }

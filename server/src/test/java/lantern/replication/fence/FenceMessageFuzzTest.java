@@ -18,7 +18,7 @@ class FenceMessageFuzzTest {
     var voters = List.of(new ReplicaId("a"), new ReplicaId("b"));
     var holding =
         new Holding(new Tenure(7, false, List.of(), 2), new Epoch(5), voters, true, false);
-    var former = FormerFence.NONE.ending(home, -3).withHeir(home, 7);
+    var former = FormerFence.NONE.finding(home, new Tenure(7, true, List.of(-3L), 1));
     var lives = List.of(new HomeLife(home, 3, 2, 2));
     return Stream.of(
         new FenceMessage(home, holding, false, 9, 9, former, 2, true, true, lives, List.of("a:1"))

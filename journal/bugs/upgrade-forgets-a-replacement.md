@@ -1,0 +1,11 @@
+# The upgrade forgot a replacement that 0.8.0 had made
+
+**Found by** a tester, which is a model, on real processes, before [the new fence](../a-stated-life.md) was released.
+
+**How it showed.** Release 0.8.0 replaced a home, and the cluster was upgraded. The other region's folder was then moved to another disk, and later restarted while the new home was down. The old machines returned, and 30 of 30 acknowledged publishes were lost. Release 0.8.0 lost none.
+
+**Cause.** The file `fence` was only read, and what peers told a replica stayed in memory. So the list of ended tenures went with the last disk that 0.8.0 had written. That had been foreseen, and wrongly left to a line in the changelog.
+
+**Fix.** A replica stores what it learns, and again ends the predecessors of an ordered home that works at its listed addresses.
+
+**Tests.** `FormerFenceFileTest.whatAMovedFolderLearnsAgainIsBelievedByTheNextProcess`, and `FormerFenceTest.aWorkingHomeThatWasOrderedEndsItsPredecessors`.
