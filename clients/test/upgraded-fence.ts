@@ -2,6 +2,8 @@
 // Run it with: OLD_LANTERN=/path/to/0.8.0/lantern npx tsx --test clients/test/upgraded-fence.ts
 
 import { equal, ok } from 'node:assert/strict';
+import { cpSync, existsSync, renameSync } from 'node:fs';
+import { join } from 'node:path';
 import { test } from 'node:test';
 import { LAUNCHER, until } from './cluster.ts';
 import { Machines } from './machines.ts';
@@ -45,6 +47,15 @@ test('homes that 0.8.0 replaced stay replaced after the upgrade', async (t) => {
   equal(await machines.store(FAR, 'lisbon'), `${epoch}-2`);
   await restart(THIRD, LAUNCHER);
   equal(await machines.store(FAR, 'lisbon'), `${epoch}-3`);
+  // The other region's folder moves to another disk, and must learn it all again.
+  await machines.kill(FAR);
+  const folder = join(machines.folder, FAR);
+  renameSync(folder, `${folder}.before`);
+  cpSync(`${folder}.before`, folder, { recursive: true });
+  await restart(FAR, LAUNCHER);
+  await machines.store(FAR);
+  equal(await machines.store(FAR, 'lisbon'), `${epoch}-4`);
+  await until('it has stored what it learnt', () => existsSync(join(folder, 'fence')));
   await machines.kill(THIRD);
   await restart(FAR, LAUNCHER);
 
@@ -60,7 +71,7 @@ test('homes that 0.8.0 replaced stay replaced after the upgrade', async (t) => {
 
   await t.test('the home goes on beside them', async () => {
     await restart(THIRD, LAUNCHER);
-    equal(await machines.store(FAR, 'lisbon'), `${epoch}-4`);
+    equal(await machines.store(FAR, 'lisbon'), `${epoch}-5`);
   });
 
   await t.test('a raised number fences a machine that still runs 0.8.0', async () => {

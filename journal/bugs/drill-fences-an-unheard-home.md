@@ -6,6 +6,6 @@
 
 **Cause.** Sydney copied the drill's lanes once the real ones were gone. After 10 s of silence it counted their predecessor as replaced.
 
-**Fix.** [A stated life](../a-stated-life.md). Sydney refuses a life that its file lacks, and no silence counts for anything. The guide's warning against drills is gone.
+**Fix.** [A stated life](../a-stated-life.md). Sydney refuses a life that its file lacks, and no silence counts for anything.
 
 **Test.** `NewLifeTest#aDrillFencesNobodyThoughTheRealHomeIsDown`. Random worlds now have drills.

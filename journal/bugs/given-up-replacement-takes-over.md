@@ -10,4 +10,6 @@
 
 **Test.** `NewLifeTest#machinesThatOnlyTheirOwnFileListsTakeNoPublishAndFenceNobody`, and the second test of `fence.test.ts`. Random worlds now have such sites.
 
+**What stays open,** as `first-life-drill-takes-publishes`. A second reader, also a model, saw that every test raised the number. A site that does not, and begins with `--unconfirmed` or from a marked backup, is still passed publishes while a home in its first life is down.
+
 **Cost.** A replacement waits for another region, unless it is ordered with `--unconfirmed`.
