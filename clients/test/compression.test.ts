@@ -2,10 +2,9 @@
 
 import { deepEqual, equal, ok } from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
-import { createHash, randomBytes, X509Certificate } from 'node:crypto';
-import { closeSync, openSync, readFileSync, writeFileSync } from 'node:fs';
+import { createHash, randomBytes } from 'node:crypto';
+import { closeSync, openSync } from 'node:fs';
 import { readFile } from 'node:fs/promises';
-import { request } from 'node:https';
 import { join } from 'node:path';
 import { type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -18,37 +17,10 @@ import { startLink } from './link.ts';
 import { Machines } from './machines.ts';
 import { runExample } from './people.ts';
 import { Queues } from './queues.ts';
+import { ID, startWithTls } from './tls-replica.ts';
 import { launchChromium, openInFirefox, serveSite } from './web.ts';
 
-const ID = 'lisbon-1';
 const digest = (text: string) => createHash('sha256').update(text).digest('hex');
-
-async function startWithTls(t: TestContext) {
-  const machines = await Machines.create(t, ID);
-  const inFolder = (name: string) => join(machines.folder, name);
-  const words = `req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 1 -subj /CN=test
-    -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.pem`;
-  execFileSync('openssl', words.split(/\s+/), { cwd: machines.folder, stdio: 'ignore' });
-  const config = JSON.parse(readFileSync(inFolder('lantern.yaml'), 'utf8'));
-  config.client_tls = { cert: 'tls.pem', key: 'tls.key' };
-  writeFileSync(inFolder('lantern.yaml'), JSON.stringify(config));
-  await machines.start(ID, { env: { LANTERN_FORM: '1' } });
-
-  const ca = readFileSync(inFolder('tls.pem'), 'utf8');
-  const address = machines.client(ID).replace('http', 'https');
-  const post = (body: string) =>
-    new Promise((resolve, reject) => {
-      request(`${address}/v1/publish`, { method: 'POST', ca, agent: false })
-        .on('response', (response) => resolve(response.resume().statusCode))
-        .on('error', reject)
-        .end(body);
-    });
-  const store = (topic: string, json: string) => {
-    const body = `{"topic":"${topic}","key":"${randomBytes(8).toString('hex')}","data":${json}}`;
-    return until('it is stored', async () => (await post(body)) === 200);
-  };
-  return { machines, address, store, fingerprint: new X509Certificate(ca).fingerprint256 };
-}
 
 type Open = (url: string, server: string, fingerprint: string) => Promise<unknown>;
 

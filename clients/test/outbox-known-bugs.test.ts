@@ -54,6 +54,19 @@ test('a transaction can make a board again while its old rows wait', {
   await rig.edit(topic, 1, session);
 });
 
+test('so can a later one, if a relay died while it held those rows', {
+  ...knownBug('dead-relay-blocks-a-remade-board'),
+}, async (t) => {
+  const topic = 'lisbon/known/orphaned';
+  await rig.edit(topic);
+  const relay = await rig.postgres.pool.connect();
+  t.after(() => relay.release());
+  await relay.query(`begin; delete from outbox where topic = '${topic}'`);
+  await rig.postgres.pool.query(`delete from boards where topic = '${topic}'`);
+  await relay.query('rollback');
+  await rig.edit(topic);
+});
+
 test('a page follows a move that it slept through, with a token for only the new name', async (t) => {
   const { cluster } = rig;
   const file = join(cluster.folder, 'movable.mjs');

@@ -1,10 +1,11 @@
-// A page that takes longer to draw a value than the next takes to come.
+// A page whose drawing, or whose link, is too slow for its widgets.
 
-import { ok } from 'node:assert/strict';
+import { equal, ok } from 'node:assert/strict';
+import { spawnSync } from 'node:child_process';
 import { randomBytes } from 'node:crypto';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { Cluster } from './cluster.ts';
+import { Cluster, ROOT } from './cluster.ts';
 import { newPage } from './console.ts';
 import { jsonCall } from './json-call.ts';
 import { knownBug } from './marks.ts';
@@ -42,5 +43,19 @@ test(
 
     const count = await page.evaluate<number>('drawn.length');
     ok(count < VALUES / 2, `it drew ${count} of ${VALUES} values`);
+  },
+);
+
+test(
+  'busy widgets keep no board from opening on event streams',
+  knownBug('busy-widgets-keep-a-board-from-opening'),
+  (t) => {
+    if (process.getuid?.() !== 0) return t.skip('it needs root, for a network of its own');
+    const words = '--net node --import tsx clients/test/thin-link-scene.ts'.split(' ');
+    const env = { ...process.env, NODE_TEST_CONTEXT: undefined, NODE_TLS_REJECT_UNAUTHORIZED: '0' };
+
+    const { status, stdout } = spawnSync('unshare', words, { cwd: ROOT, env, encoding: 'utf8' });
+
+    equal(status, 0, stdout);
   },
 );

@@ -2,6 +2,7 @@
 
 import { deepEqual, equal, ok } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
+import { knownBug } from '../../test/marks.ts';
 import type { LanternOptions } from '../src/index.ts';
 import { OverviewFollower, type OverviewOptions, type OverviewView } from '../src/overview.ts';
 import { served } from './fake-replica.ts';
@@ -58,7 +59,7 @@ function project(t: TestContext, options?: Partial<LanternOptions>) {
     await runUntil('it is live', () => page.view?.status === 'live');
     deepEqual(page.view?.overview?.seqs, database.seqs);
   };
-  const world = { lantern, replica, run, runUntil, database, backend, applied };
+  const world = { lantern, replica, run, runUntil, database, backend, applied, current };
   return { ...world, show, edit, open, page, agree };
 }
 
@@ -72,6 +73,22 @@ test('a new generation takes lost edits off the page', async (t) => {
   await run(5_000);
   await agree();
 });
+
+test(
+  'or the page is not live, if it gives no generation',
+  knownBug('overview-with-no-generation-stays-live'),
+  async (t) => {
+    const { database, current, edit, open, run } = project(t);
+    delete current.generationOf;
+    const page = open();
+    await run(500);
+    edit(HIRING);
+    await run(500);
+    Object.assign(database, { seqs: { [PLAN]: 101 }, number: 200 });
+    await run(60_000);
+    ok(page.view?.status !== 'live' || !page.view.overview?.seqs[HIRING], 'it shows a lost edit');
+  },
+);
 
 test('an edit of an earlier generation is never shown', async (t) => {
   const { show, page, agree, run } = project(t);

@@ -1,5 +1,6 @@
 package lantern.edge.port;
 
+import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Under TLS, only browsers can be told from publishers, so a proxy's viewers cannot. */
@@ -22,6 +24,18 @@ class UntoldSocketsTest {
 
   @Test
   void aPublisherThatDialsInTheMidstOfAStormStartsWithinASecond() {
+    assertAPublisherInAStormStartsWithinASecond();
+  }
+
+  @Test
+  @KnownBug("publisher-waits-inside-a-storm")
+  void alsoIfEveryReplicaHasSuchAStorm() {
+    lobby.compareWith(OptionalLong.of(ofSeconds(5).toNanos()));
+
+    assertAPublisherInAStormStartsWithinASecond();
+  }
+
+  private void assertAPublisherInAStormStartsWithinASecond() {
     arrive("viewer", 5000);
     arrive("publisher", 1);
     arrive("viewer", 5000);
