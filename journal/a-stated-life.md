@@ -28,7 +28,7 @@ The first draft believed any file that a dialled replica had. One replica that r
 | A number that has not begun only pauses the home | Standing aside again, and a file that is rolled back would lift the pause |
 | Two sources must agree | Chosen: the file, and another replica's file or a copy of the log |
 
-Two sources alone would leave a region of one, with an empty disk, unable to fence while the new home is down. So one file also fences the machines that it no longer lists. Such a file differs from the right one in more than a digit: it is the file of a real replacement.
+Two sources alone would leave a region of one, with an empty disk, unable to fence while the new home is down. So one file also fences a home of whose machines it lists none. Such a file differs from the right one in more than a digit: it is the file of a real replacement.
 
 What is left cannot be avoided. Two machines on a wrongly raised file, or one on a standby site's file, look just like the first steps of the guide. They stop the home, and cost no event.
 

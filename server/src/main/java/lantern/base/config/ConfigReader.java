@@ -67,17 +67,20 @@ final class ConfigReader {
         lanes(top),
         Layout.DEFAULT,
         ResidencySettings.read(top),
-        top.find("lives").map(it -> lives(it, top.get("regions"))).orElse(Lives.UNSTATED));
+        top.find("lives").map(ConfigReader::lives).orElse(Lives.UNSTATED));
   }
 
-  private static Lives lives(Setting stated, Setting regions) {
+  /** It may name a region that was removed, whose old machines could return once it is added. */
+  private static Lives lives(Setting stated) {
     if (!stated.isMap()) throw stated.mistake("expected a number for each home, as in {lisbon: 2}");
-    stated.allowOnly(regions.entries().keySet().toArray(String[]::new));
     var lives = Lives.UNSTATED;
     for (var entry : stated.entries().entrySet()) {
       var life = entry.getValue();
       if (!life.text().matches("[1-9][0-9]{0,5}")) throw life.mistake("expected 1 to " + Lives.MAX);
-      lives = lives.with(new Region(entry.getKey()), Integer.parseInt(life.text()));
+      lives =
+          lives.with(
+              new Region(life.parse(entry.getKey(), Notation::name)),
+              Integer.parseInt(life.text()));
     }
     return lives;
   }

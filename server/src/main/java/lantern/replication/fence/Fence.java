@@ -1,5 +1,6 @@
 package lantern.replication.fence;
 
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -186,7 +187,8 @@ public final class Fence implements Endpoint {
 
   /** Why a running replica must not take that config file. */
   public Optional<String> objectionTo(Topology next, long nowNanos) {
-    for (var region : next.regions()) {
+    var stated = Stream.of(topology, next).flatMap(it -> it.lives().raised().keySet().stream());
+    for (var region : stated.sorted(comparing(Region::name)).toList()) {
       int from = topology.life(region);
       int to = next.life(region);
       int least = region.equals(home) && !own.isEmpty() ? life.number() : known.of(region);
@@ -195,6 +197,8 @@ public final class Fence implements Endpoint {
             "it lowers the life of %s, so it may list machines that were replaced; it needs `%s`"
                 .formatted(region, next.lives().with(region, least).line()));
       }
+      if (to > from && !next.has(region) && !topology.has(region))
+        return Optional.of("it raises the life of %s, which it does not list".formatted(region));
       if (to > from && to > known.of(region) && worksBelow(region, to, nowNanos)) {
         return Optional.of(
             "it raises the life of %s, which still works, and would fence it. If that is a mistake, put the number back before any replica restarts. To replace that home, first stop its replicas"
@@ -282,8 +286,8 @@ public final class Fence implements Endpoint {
     var ours = answer.on(home);
     usedLife = Math.max(usedLife, ours.used());
     if (listsThisMachine(answer)) return;
-    // A file that has both raised the number and dropped this machine needs no second.
-    if (ours.filed() > life.number()) known.learn(home, ours.filed());
+    // A file that has both raised the number and dropped all these machines needs no second.
+    if (ours.filed() > life.number() && listsOnlyOthers(answer)) known.learn(home, ours.filed());
     isDisowned |= answer.hasBegun() && ours.filed() == life.number() && hasBegun();
   }
 
@@ -301,6 +305,17 @@ public final class Fence implements Endpoint {
     if (word.home().equals(home)) return word.isConfirmed() && word.life() == life.number();
     return word.on(home).filed() == life.number()
         && (call.dialled == null || listsThisMachine(word));
+  }
+
+  private boolean listsOnlyOthers(FenceMessage answer) {
+    return !answer.homeAddresses().isEmpty()
+        && Collections.disjoint(answer.homeAddresses(), addressesIn(home));
+  }
+
+  private List<String> addressesIn(Region region) {
+    return topology.replicas(region).stream()
+        .flatMap(it -> network.addressesOf(it).stream())
+        .toList();
   }
 
   private boolean listsThisMachine(FenceMessage answer) {
@@ -403,6 +418,11 @@ public final class Fence implements Endpoint {
         life.isConfirmed(),
         !isFenced && hasBegun(),
         known.raised(),
-        topology.has(peer) ? network.addressesOf(peer) : List.of());
+        topology.has(peer) ? network.addressesOf(peer) : List.of(),
+        call.heard instanceof FenceMessage heard
+                && topology.has(heard.home())
+                && topology.life(heard.home()) > Lives.FIRST
+            ? addressesIn(heard.home())
+            : List.of());
   }
 }

@@ -18,6 +18,7 @@ import lantern.replication.history.Tenure;
  * @param hasBegun it is not fenced, and its life is confirmed or in its log
  * @param lives of the homes for which it has any number above 1
  * @param yourAddresses where the sender's config file lists the receiver
+ * @param homeAddresses where it lists all of the receiver's home, if it raises that home's life
  */
 record FenceMessage(
     Region home,
@@ -30,7 +31,8 @@ record FenceMessage(
     boolean isConfirmed,
     boolean hasBegun,
     List<HomeLife> lives,
-    List<String> yourAddresses) {
+    List<String> yourAddresses,
+    List<String> homeAddresses) {
   /** The sender runs 0.8.0. */
   static final int UNNUMBERED = 0;
 
@@ -71,7 +73,8 @@ record FenceMessage(
         !isNumbered || in.flag(),
         isNumbered && in.flag(),
         isNumbered ? in.list(() -> HomeLife.read(in)) : List.of(),
-        isNumbered ? in.packed(in::text) : List.of());
+        isNumbered ? in.packed(in::text) : List.of(),
+        in.hasMore() ? in.packed(in::text) : List.of());
   }
 
   byte[] encode() {
@@ -81,6 +84,8 @@ record FenceMessage(
     out.flag(isFenced).flag(false).flag(false).flag(false);
     former.write(out.int64(yours).int64(successor).int64(0));
     out.number(life).flag(isConfirmed).flag(hasBegun);
-    return out.list(lives, it -> it.write(out)).packed(yourAddresses, out::text).toBytes();
+    out.list(lives, it -> it.write(out)).packed(yourAddresses, out::text);
+    if (!homeAddresses.isEmpty()) out.packed(homeAddresses, out::text);
+    return out.toBytes();
   }
 }

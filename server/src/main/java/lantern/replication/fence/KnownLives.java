@@ -25,16 +25,6 @@ final class KnownLives {
   KnownLives(Topology topology, boolean mayBeADrills) {
     this.topology = topology;
     this.mayBeADrills = mayBeADrills;
-    topology.follow(this::forgetRemoved);
-  }
-
-  /** A region that is removed and added again starts afresh. */
-  private void forgetRemoved() {
-    for (var home : known.raised().keySet()) {
-      if (topology.has(home)) continue;
-      known = known.with(home, Lives.FIRST);
-      used = used.with(home, Lives.FIRST);
-    }
   }
 
   int of(Region home) {

@@ -77,14 +77,19 @@ class ConfigTest {
     assertEquals("lives: {sydney: 12}", raised.topology().copy().lives().line());
   }
 
+  @Test
+  void aRemovedRegionKeepsItsLife() throws IOException {
+    assertEquals(
+        2, load((GOOD + "lives: {oslo: 2}").getBytes(UTF_8)).lives().of(new Region("oslo")));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
         "2 | a number for each home",
         "{sydney: 0} | expected 1 to 999999",
-        "{sydney: 1000000} | expected 1 to 999999",
-        "{sidney: 2} | sydney"
+        "{sydney: 1000000} | expected 1 to 999999"
       })
   void aWrongLifeIsRefused(String lives, String says) {
     byte[] file = (GOOD + "lives: " + lives).getBytes(UTF_8);

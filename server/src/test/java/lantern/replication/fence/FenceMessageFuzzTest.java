@@ -21,7 +21,19 @@ class FenceMessageFuzzTest {
     var former = FormerFence.NONE.finding(home, new Tenure(7, true, List.of(-3L), 1));
     var lives = List.of(new HomeLife(home, 3, 2, 2));
     return Stream.of(
-        new FenceMessage(home, holding, false, 9, 9, former, 2, true, true, lives, List.of("a:1"))
+        new FenceMessage(
+                home,
+                holding,
+                false,
+                9,
+                9,
+                former,
+                2,
+                true,
+                true,
+                lives,
+                List.of("a:1"),
+                List.of("a:1", "b:1"))
             .encode(),
         new FenceMessage(
                 home,
@@ -33,6 +45,7 @@ class FenceMessageFuzzTest {
                 1,
                 true,
                 true,
+                List.of(),
                 List.of(),
                 List.of())
             .encode());

@@ -92,6 +92,7 @@ class FormerFenceTest {
             true,
             false,
             List.of(),
+            List.of(),
             List.of());
     link.deliver(new byte[16], fence, 0);
     fence.receive(link, new WireReader(message.encode()), 0);

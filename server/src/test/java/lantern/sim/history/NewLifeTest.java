@@ -8,11 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import lantern.KnownBug;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
+import lantern.base.cluster.Topology;
 import lantern.sim.Machine;
 import lantern.sim.Orders;
 import lantern.sim.Replacement;
@@ -507,6 +510,40 @@ class NewLifeTest extends LostHome {
     assertEquals(after(after(before)), store(old.getFirst()));
     (isEmpty ? machine.wipe() : machine.kill()).takeNewFile();
     world.settle();
+  }
+
+  @Test
+  void norDoesItBesideAMachineThatItHasYetToList() {
+    create(3, 1);
+    var before = store(far.getFirst());
+    var newcomer = new StandbySite(world, home).machines.getLast();
+    old.getLast().kill();
+    newcomer.takeFile(world.topology.copy(), List.of(old.get(0), old.get(1), newcomer));
+    far.getFirst().kill().takeFile(world.topology.withLife(home, 2), old);
+
+    far.getFirst().start();
+    newcomer.start();
+    world.runFor(ofSeconds(10));
+
+    assertFalse(isFenced(newcomer));
+    assertEquals(after(before), store(old.getFirst()));
+  }
+
+  @Test
+  void aRunningReplicaKeepsTheLifeOfARegionThatIsRemoved() {
+    create(3, 1);
+    loseAndReplace(true);
+    var regions = world.topology.byRegion();
+    regions.remove(home);
+    var without = new Topology(regions, world.topology.laneCounts(), world.topology.layout());
+    var process = far.getFirst().process;
+    var fence = process.replica.fence();
+
+    assertTrue(fence.objectionTo(without, process.nowNanos()).orElseThrow().contains("lisbon: 2"));
+    assertEquals(
+        Optional.empty(), fence.objectionTo(without.withLife(home, 2), process.nowNanos()));
+    var misspelt = world.topology.withLife(new Region("lisbn"), 2);
+    assertTrue(fence.objectionTo(misspelt, process.nowNanos()).isPresent());
   }
 
   @Test
