@@ -9,7 +9,7 @@ import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.Test;
 
-/** Old machines come back, and no process that they reach knows of the new home. */
+/** Old machines come back, and nothing that they reach tells them of the new home. */
 class UnfencedHomeTest extends LostHome {
   @Test
   @KnownBug("unfenced-home-serves-on")
@@ -24,6 +24,21 @@ class UnfencedHomeTest extends LostHome {
     world.runFor(ofSeconds(20));
 
     assertNothingIsStoredThrough(old.getFirst());
+  }
+
+  @Test
+  @KnownBug("stale-restart-forgets-the-fence")
+  void aRegionThatRestartsOnTheOldFileStillFencesThem() {
+    create(3, 1);
+    var oldFile = world.topology.copy();
+    loseAndReplace(true);
+    far.getFirst().kill().takeFile(oldFile, old);
+    far.getFirst().start();
+    world.runFor(ofSeconds(10));
+
+    old.forEach(Machine::start);
+
+    assertFencedInTime(old);
   }
 
   @Test

@@ -81,11 +81,13 @@ class PlanningTest {
 
   @KnownBug("routing-misses-its-aims")
   @Test
-  void andTheFirstSeedMeetsBothAimsByItself() {
-    var burst = burstOfTwoHomes(1);
+  void andEverySeedMeetsBothAims() {
+    for (long seed = 1; seed <= 12; seed++) {
+      var burst = burstOfTwoHomes(seed);
 
-    assertBelow(1000, burst.laterLagMillis());
-    assertBelow(2000, burst.p99Millis());
+      assertBelow(1000, burst.laterLagMillis());
+      assertBelow(2000, burst.p99Millis());
+    }
   }
 
   private record Burst(long laterLagMillis, long p99Millis) {}
