@@ -54,8 +54,8 @@ public final class Orders {
     giveWithItsOwnFile(machine, Kind.PLAIN);
   }
 
-  public void giveWithItsOwnFile(Machine machine, Kind kind) {
-    give(machine.file(), kind, machine);
+  public Optional<String> giveWithItsOwnFile(Machine machine, Kind kind) {
+    return give(machine.file(), kind, machine);
   }
 
   private Optional<String> give(Topology file, Kind kind, Machine to) {

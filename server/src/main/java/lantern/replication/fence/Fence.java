@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -30,7 +32,7 @@ import lantern.replication.history.Tenure;
  * <p>A raised life begins once it is <b>confirmed</b>: another region's config file has the same
  * number for the same machines. So a drill, or a replacement that was given up, never forms.
  *
- * <p>It tells any caller what it knows, and learns lives only from those that it has dialled.
+ * <p>It tells any caller what it knows, and believes no caller alone about a life.
  */
 public final class Fence implements Endpoint {
   private static final System.Logger LOG = System.getLogger(Fence.class.getName());
@@ -47,6 +49,8 @@ public final class Fence implements Endpoint {
     Tenure copied(Region home);
   }
 
+  private record Site(Region home, int life) {}
+
   private final ReplicaId self;
   private final Region home;
   private final Topology topology;
@@ -55,6 +59,9 @@ public final class Fence implements Endpoint {
   private final Network network;
   private final FenceLinks links;
   private final KnownLives known;
+
+  /** Where this replica's file listed each raised life when it first heard that confirmed. */
+  private final Map<Site, List<String>> sites = new LinkedHashMap<>();
 
   private long tickAtNanos;
   private long ticks;
@@ -194,7 +201,7 @@ public final class Fence implements Endpoint {
       int least = region.equals(home) && !own.isEmpty() ? life.number() : known.of(region);
       if (to < from && to < least) {
         return Optional.of(
-            "it lowers the life of %s, so it may list machines that were replaced; it needs `%s`"
+            "it lowers the life of %s, so it may list machines that were replaced; it needs `%s`. If a folder was marked under that number by mistake, mark it again and restart"
                 .formatted(region, next.lives().with(region, least).line()));
       }
       if (to > from && !next.has(region) && !topology.has(region))
@@ -266,7 +273,9 @@ public final class Fence implements Endpoint {
     var word = requireNonNull(call.heard);
     if (!topology.has(peer) || !topology.regionOf(peer).equals(word.home())) return;
     if (call.dialled != null) learnFrom(word);
-    if (call.link.pipe().isProven() && confirms(call)) life = life.confirmed();
+    if (!call.link.pipe().isProven()) return;
+    word.lives().forEach(theirs -> known.secondLog(theirs.home(), theirs.known()));
+    if (confirms(call)) life = life.confirmed();
   }
 
   /** Takes the answer of a replica that was dialled at the address which the config file gives. */
@@ -280,6 +289,8 @@ public final class Fence implements Endpoint {
     former = former.plus(answer.former());
     if (!isAbroad) return;
     hasAnswer = true;
+    if (answer.isConfirmed() && answer.life() > Lives.FIRST)
+      sites.putIfAbsent(new Site(answer.home(), answer.life()), addressesIn(answer.home()));
     if (answer.holding().works() && answer.isConfirmed())
       known.noteUsed(answer.home(), answer.life());
     if (speaksForItsHome(answer)) former = former.finding(answer.home(), answer.holding().tenure());
@@ -298,7 +309,7 @@ public final class Fence implements Endpoint {
         && 2 * answer.holding().voters().stream().filter(listed::contains).count() > listed.size();
   }
 
-  /** A caller is believed in this alone. It has shown where it lists this replica by dialling. */
+  /** A caller has shown where it lists this replica by dialling. */
   private boolean confirms(Call call) {
     var word = requireNonNull(call.heard);
     if (!word.hasBegun() || topology.life(home) != life.number()) return false;
@@ -326,9 +337,18 @@ public final class Fence implements Endpoint {
   @Override
   public long turn(long nowNanos) {
     if (nowNanos - tickAtNanos >= 0) tick(nowNanos);
+    if (hasNews) sites.entrySet().removeIf(it -> spendIfLeft(it.getKey(), it.getValue()));
     if (hasNews || links.owesAGreeting()) links.speak(call -> messageFor(call, nowNanos), nowNanos);
     hasNews = false;
     return Long.MAX_VALUE;
+  }
+
+  /** Machines that were confirmed may have begun out of reach, so no others get their number. */
+  private boolean spendIfLeft(Site site, List<String> addresses) {
+    if (topology.has(site.home) && !Collections.disjoint(addresses, addressesIn(site.home)))
+      return topology.life(site.home) > site.life;
+    known.noteUsed(site.home, site.life);
+    return true;
   }
 
   private void tick(long nowNanos) {

@@ -53,6 +53,11 @@ final class KnownLives {
     learn(home, Math.min(life, topology.life(home)));
   }
 
+  /** Takes a number that a caller knows. It counts only as far as this replica's log agrees. */
+  void secondLog(Region home, int life) {
+    if (!mayBeADrills) learn(home, Math.min(life, logged.of(home)));
+  }
+
   void learn(Region home, int life) {
     if (life <= of(home) || !topology.has(home)) return;
     known = known.with(home, life);

@@ -54,7 +54,7 @@ final class LifeFile implements FolderLife.Store {
       if (isDue()) store();
     } else if (stored.number() > life) {
       throw new IOException(
-          "it holds life %d of %s, and the config file says %d. Give this replica today's file, with `%s`. If the folder is from a drill, use an empty one"
+          "it holds life %d of %s, and the config file says %d. If the home was replaced, give this replica today's file, with `%s`. If the folder was marked under that number by mistake, mark it again. If it is from a drill, use an empty one"
               .formatted(
                   stored.number(), home, life, file.lives().with(home, stored.number()).line()));
     }

@@ -71,6 +71,27 @@ class NewLifeTest extends LostHome {
     assertOrderIsRefused("`lives: {lisbon: 3}`");
   }
 
+  /** Those may have formed out of reach since, and would pass for the home. */
+  @Test
+  void orUnderOneThatOtherMachinesWereConfirmedIn() {
+    create(3, 1);
+    old.forEach(Machine::cutPower);
+    var first = new Replacement(world, home, true);
+    far.forEach(Machine::takeNewFile);
+    first.fresh.forEach(Machine::start);
+    world.runFor(PROMISED);
+    first.fresh.forEach(Machine::cutPower);
+
+    var second = new StandbySite(world, home).machines;
+    second.forEach(it -> it.takeFile(world.topology.copy(), second));
+    far.forEach(it -> it.takeFile(world.topology.copy(), second));
+    second.forEach(Machine::start);
+    world.runFor(PROMISED);
+
+    var refusal = world.orders.giveWithItsOwnFile(second.getFirst(), Orders.Kind.ACCEPTING_LOSS);
+    assertTrue(refusal.orElse("").contains("`lives: {lisbon: 3}`"), refusal.toString());
+  }
+
   private void emptyTheHome() {
     world.judge.excuseLoss(home);
     world.orders.areWaived = false;

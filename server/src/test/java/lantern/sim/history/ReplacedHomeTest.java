@@ -299,6 +299,20 @@ class ReplacedHomeTest extends LostHome {
   }
 
   @Test
+  void oneThatRestartsOnThatFileStillFencesThemWhileTheNewHomeCallsIt() {
+    create(3, 1);
+    var oldFile = world.topology.copy();
+    loseAndReplace(true);
+    far.getFirst().kill().takeFile(oldFile, old);
+    far.getFirst().start();
+    world.runFor(PROMISED);
+
+    old.forEach(Machine::start);
+
+    assertFencedInTime(old);
+  }
+
+  @Test
   void oneThatRestartsOnThatFilePassesNoPublishToUnfencedOldMachines() {
     create(3, 1);
     var oldFile = world.topology.copy();
