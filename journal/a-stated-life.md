@@ -50,11 +50,13 @@ What is left cannot be avoided. Two machines on a wrongly raised file, or one on
 - A home that a region hears working must be stopped before it is replaced.
 - `lantern status` no longer lists silent old machines.
 - A fenced folder tells its neighbours only what it has heard since it started, since a drill's folder would look the same. Under 0.8.0 it stopped old neighbours that had reached no region.
+- One disk of a new home that goes back to before the order stays fenced until it is marked or emptied. Under 0.8.0 it joined again by itself.
+- A replaced home that is emptied, or restored from an earlier life, waits while only a region with a stale file is in reach.
 - Greetings, tunnels' credentials, the fence's message and a lane's configuration each gain trailing fields, which 0.8.0 skips.
 
 ## What no design can fix
 
-Each of these looks, from every process that takes part, like a sound history.
+Each of these looks, from every process that takes part, like a sound history. A second reader, which is a model, refuted two further claims, which are now in the next section.
 
 | Case | Why |
 |---|---|
@@ -62,5 +64,14 @@ Each of these looks, from every process that takes part, like a sound history.
 | Old machines of 0.7.0 are refused, but not stopped | That release has no message that stops it |
 | A region with the old file, no copy of the new life and no peer that knows takes the old machines for the home | Nothing that it holds or hears has changed |
 | The same, if its file is new, but the old machines are back at the listed addresses with their old file. It refuses them, and does not stop them | That is one machine on a wrongly raised file |
-| A home that began with `--unconfirmed` and was given up serves its own clients, until a file has its number or a later one | It looks like the real replacement, beside regions that have yet to get the file |
-| A restore onto new machines with no raised number fences nobody | The old machines look like the same home after a cut |
+
+## What is left by choice
+
+| Case | The other choice, and its price |
+|---|---|
+| A home that began with `--unconfirmed` and was given up serves its own clients, until a file has its number or a later one | It looks like the real replacement, beside regions that have yet to get the file. Release 0.8.0 stopped it if the listed home was a replacement too, and so sometimes stopped a sound one. This design loses its clients' events instead |
+| A restore onto new machines, or `serve --form` on them, fences nobody unless the number is raised | A marked folder could refuse an unraised number. Every restore in place would then need a new file in every region |
+| Two sites that begin under one number never fence each other, if [the order's check](bugs/confirmed-and-given-up.md) misses that | A confirmed home could stop when a region lists other machines. A stale file would then stop a home that has moved |
+| A region on an old file does not stop the old machines [while the new home is down](bugs/stale-restart-forgets-the-fence.md) | It could believe its folder alone, as 0.8.0 did. A drill's folder would then stop a sound home |
+| For a home that 0.8.0 replaced, a folder from a drill of that release can still fence it, unless the folder was copied or is suspect | That record has no second source. Raising the number and marking the folders cures it |
+| [A drill of a home in its first life](bugs/first-life-drill-takes-publishes.md) can be passed publishes | None. A fix is written, and lacks its long runs |

@@ -77,6 +77,15 @@ class LifeFileTest {
     assertTrue(refusal.getMessage().contains("`lives: {lisbon: 2}`"), refusal.getMessage());
   }
 
+  @Test
+  void aMarkAlsoTakesAWrongNumberBack() throws IOException {
+    open(3, true, true);
+
+    var refusal = assertThrows(IOException.class, () -> open(2, false, true));
+    assertTrue(refusal.getMessage().contains("mark it again"), refusal.getMessage());
+    assertEquals(2, open(2, true, true).number());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"life", "life.copy"})
   void oneDamagedCopyIsMendedFromTheOther(String name) throws IOException {
