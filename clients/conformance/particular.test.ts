@@ -48,7 +48,7 @@ describe('several libraries', { concurrency: 4 }, () => {
     });
   }
 
-  for (const library of named('typescript-page', 'python', 'go')) {
+  for (const library of named('typescript', 'typescript-page', 'python', 'go')) {
     test(`${library.name}: compression is offered again if a plain socket breaks too`, async (t) => {
       const { server, client } = await open(t, library, {});
       server.emit(TOPIC, 1);

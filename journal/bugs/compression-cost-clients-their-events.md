@@ -10,7 +10,7 @@
 
 **Cause.** Every socket offered compression, whatever had become of the last. JavaScript counted toward event streams only the sockets that brought no frame, and explained only those that never connected.
 
-**Fix.** A socket *breaks* if it ends in a protocol error, or within 10 s and with no reason from a replica. If it was compressed, the next is plain: Python and Go make no offer, and JavaScript adds `compress=0`. JavaScript reports the third break in a row. After three protocol errors in a row, each before its topics had caught up, it uses event streams, until its next look at sockets. In Node it always declines.
+**Fix.** A socket *breaks* if it ends in a protocol error, or within 10 s and with no reason from a replica. If it was compressed, the next is plain: Python and Go make no offer, and JavaScript adds `compress=0`. JavaScript reports the third break in a row. After three protocol errors in a row, each before its topics had caught up, it uses event streams, until its next look at sockets. In Node it declines, [unless that keeps it behind](node-was-wedged-by-a-frame-limit.md).
 
 **A wrong guess.** At first any four breaks led to streams. A model testing the fix cut a connection four times, as a poor network does. Presence then waited for up to 47 s. Six tabs on HTTP/1.1 stayed on streams for good, since those held every connection, and the look at sockets began with a fetch. Plain cuts now count only toward declining compression, and that look needs no fetch. Sockets also stayed plain for as long as they broke, which is for ever behind a proxy that limits a frame's size. They now take turns.
 

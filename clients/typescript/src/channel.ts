@@ -67,9 +67,11 @@ export class Channel {
     this.#host = host;
   }
 
-  get isBehind(): boolean {
+  /** Its topic and place, until it has caught up. */
+  get backlog(): string {
     const { seq, head } = this.#stream;
-    return this.#phase === 'asked' || (this.#phase === 'streaming' && seq < head);
+    const isBehind = this.#phase === 'asked' || (this.#phase === 'streaming' && seq < head);
+    return isBehind ? `${this.#topic} ${this.#cursor} ` : '';
   }
 
   add(subscriber: Subscriber): void {

@@ -46,8 +46,8 @@ interface Listener {
   /** The lease has run out, is still out, or is back. */
   lease(): void;
   shownOrHidden(): void;
-  /** Some topic has yet to catch up on this socket. */
-  isBehind(): boolean;
+  /** Which topics have yet to catch up on this socket, and where they stand. Empty if none has. */
+  backlog(): string;
   error(error: LanternError): void;
   signedOut(error: LanternError): void;
 }
@@ -105,12 +105,14 @@ export class Connection {
   #greetedAt = now();
   #connectedAtMs = 0;
   #failures = 0;
-  /** The last socket that opened was compressed, and broke. */
-  #isPlain = false;
+  /** This socket or the next declines compression. Breaks make the two kinds take turns. */
+  #isPlain = isNode();
   /** Sockets in a row that opened and then broke. */
   #breaks = 0;
-  /** The last of those, if they met a protocol error before catching up. A poor network does not. */
+  /** The last of those, if they met a protocol error with one backlog. A poor network lets it move. */
   #wedges = 0;
+  /** As it was at the last break. */
+  #backlog = '';
 
   constructor(options: ConnectionOptions, listener: Listener) {
     this.#addresses = Addresses.of(options.addresses, 'ws', '/v1/ws');
@@ -170,7 +172,7 @@ export class Connection {
   /** Gives up on this replica, and tries another after a random wait. */
   drop(error?: LanternError): void {
     if (this.#state === 'closed') return;
-    if (this.#isOpen) this.#isPlain = false;
+    if (this.#isOpen) this.#isPlain = isNode();
     if (this.#isStable) {
       this.#failures = 0;
       if (!(this.#socket instanceof StreamSocket)) this.#breaks = this.#wedges = 0;
@@ -230,7 +232,7 @@ export class Connection {
       const token = await this.#tokens.newest();
       if (this.#state === 'closed' || this.#isCached || this.#socket) return;
       this.#heartbeatS = this.#wantedHeartbeatS();
-      const plain = isNode() || this.#isPlain ? '&compress=0' : '';
+      const plain = this.#isPlain ? '&compress=0' : '';
       const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}&clock=1&movable=1${plain}`;
       this.#attach(this.#fallback.isBlocked ? this.#streams(token) : new this.#Socket(url), token);
     } catch (error) {
@@ -266,12 +268,14 @@ export class Connection {
       if (socket === this.#socket) this.#receive(String(data));
     });
     socket.addEventListener('error', (event) => {
-      // That is all that a browser says of a frame that it cannot read.
+      // That is all that a browser says of a frame that it cannot read. Firefox says it of a reset too.
       if (socket === this.#socket) this.#broke(true, (event as { message?: string }).message);
     });
     socket.addEventListener('close', ({ code, reason }) => {
       if (socket !== this.#socket) return;
-      if (code === CLOSE_UNAUTHORIZED || code === CLOSE_TOO_LARGE) {
+      // With its token accepted, it is a proxy that has found a frame too large.
+      if (code === CLOSE_TOO_LARGE && this.#state === 'connected') this.#broke(true, reason);
+      else if (code === CLOSE_UNAUTHORIZED || code === CLOSE_TOO_LARGE) {
         const cause = code === CLOSE_TOO_LARGE ? TOKEN_TOO_LARGE : reason;
         this.#tokens.refused();
         this.drop(new LanternError('unauthorized', cause || 'the token was refused'));
@@ -294,11 +298,14 @@ export class Connection {
     }
     const breaks = this.#isStable ? 1 : this.#breaks + 1;
     const wasPlain = this.#isPlain;
-    const isWedged = isProtocolError && this.#listener.isBehind();
+    const backlog = this.#listener.backlog();
     this.#failed(detail, breaks >= BREAKS_BEFORE_REPORT ? async () => KEEPS_CLOSING : undefined);
-    this.#isPlain = !wasPlain;
+    // Node risks compression only if an event may be too large to pass without it.
+    this.#isPlain = !wasPlain || (isNode() && !(backlog && breaks > 1));
     this.#breaks = breaks;
-    this.#wedges = isWedged ? this.#wedges + 1 : 0;
+    if (backlog !== this.#backlog) this.#wedges = 0;
+    this.#wedges = isProtocolError && backlog ? this.#wedges + 1 : 0;
+    this.#backlog = backlog;
     void this.#fallback.broke();
   }
 

@@ -73,7 +73,7 @@ export class Lantern {
       shownOrHidden: () => {
         for (const watch of this.#watches.values()) watch.pauseOrResume();
       },
-      isBehind: () => [...this.#streams()].some(([, stream]) => stream.isBehind),
+      backlog: () => [...this.#streams()].map(([, stream]) => stream.backlog).join(''),
       error: this.#report,
       signedOut: (error) => this.#first.#signOut(error),
     });

@@ -56,8 +56,9 @@ export class Watch {
     this.#host = host;
   }
 
-  get isBehind(): boolean {
-    return this.#phase === 'asked' && !this.#isCaughtUp;
+  /** Its topic, until it has caught up. */
+  get backlog(): string {
+    return this.#phase === 'asked' && !this.#isCaughtUp ? `${this.#topic} ` : '';
   }
 
   add(watcher: Watcher): void {

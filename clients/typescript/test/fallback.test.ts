@@ -4,7 +4,7 @@ import { deepEqual, doesNotMatch, match } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import { knownBug } from '../../test/marks.ts';
 import { served } from './fake-replica.ts';
-import { type FakeSocket, range, TOPIC } from './fakes.ts';
+import { type FakeSocket, range, scene, subscribed, TOPIC } from './fakes.ts';
 
 for (const sockets of ['ignored', 'mute'] as const) {
   test(`an event arrives though every WebSocket is ${sockets}`, async (t) => {
@@ -49,6 +49,33 @@ for (const [what, cut] of [
     }
     await run(15_000);
     deepEqual([state, replica.streamsAsked], ['live', 0]);
+  });
+}
+
+test('nor do such errors during a replay that each socket takes further', async (t) => {
+  const { lantern, replica, handlers, seen, runUntil } = served(t, 'passed');
+  Object.assign(replica.topic(TOPIC), { head: 100, eventMs: 500 });
+  lantern.subscribe(TOPIC, { ...handlers, cursor: 'e-0' });
+  for (const cut of range(8)) {
+    await runUntil('more has come', () => seen.length >= cut * 3);
+    replica.lastSocket?.fail();
+  }
+  await runUntil('all has come', () => seen.length === 100);
+  deepEqual([seen, replica.streamsAsked], [range(100), 0]);
+});
+
+for (const code of [1006, 1009]) {
+  test(`Node accepts compression only once closes with ${code} have kept it behind`, async (t) => {
+    const { lantern, handlers, accepted, seen } = scene(t);
+    lantern.subscribe(TOPIC, handlers);
+    const declined = [];
+    for (const head of [0, 0, 1, 1]) {
+      const socket = await accepted();
+      declined.push(socket.url.includes('compress=0'));
+      socket.say(subscribed(0, head));
+      socket.hangUp(code);
+    }
+    deepEqual([declined, seen], [[true, true, true, false], []]);
   });
 }
 

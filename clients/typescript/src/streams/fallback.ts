@@ -30,7 +30,7 @@ interface Owner {
   url(): string;
   /** A request that a replica answers on a new socket. */
   greeting(): Request;
-  /** How many sockets in a row have met a protocol error before catching up; 0 once closed. */
+  /** How many sockets in a row have met a protocol error at the same place; 0 once closed. */
   wedges(): number;
   isConnected(): boolean;
   /** `isBlocked` has changed. */
