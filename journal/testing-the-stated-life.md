@@ -40,7 +40,7 @@ One check is new: a region that knows of a life passes no publish to an earlier 
 
 Seed 112 broke "no fenced folder commits again". Three milliseconds after it was fenced, an old replica stored entries that it had been copying from a neighbour. A hung disk and a slow index both failed to show that in a scenario. Tiny backlogs and slow fsyncs did: `ReplacedHomeTest#oneThatIsCatchingUpCommitsNoMore`.
 
-Seed 9800239 was the script's fault. It marked a folder that was empty, where a real `touch` finds no `lanes`.
+Seed 9800239 was the script's fault. It marked a folder that was empty, where a real `touch` finds no `lanes`. So was seed 9822058. A volume that took another's image gave new files the birth numbers of old ones, and a power cut then dropped both copies of `life`.
 
 ## Scenarios that changed or went
 

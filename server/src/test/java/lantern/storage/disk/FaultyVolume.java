@@ -138,6 +138,8 @@ public final class FaultyVolume implements Volume {
   public void revert(Map<String, byte[]> copy, Map<String, Long> births) {
     restore(Map.of());
     copy.forEach((name, bytes) -> files.put(name, new CachedFile(births.get(name), bytes)));
+    // The copy may be another volume's, and two files of one birth would pass for one.
+    births.values().forEach(birth -> this.births = Math.max(this.births, birth));
     storedNames.putAll(files);
   }
 
