@@ -16,3 +16,5 @@
 **Test.** `LongerRetentionTest`. Both cases failed before.
 
 **Cost.** None measured.
+
+**A mutant.** Keys now have two guards, so "An assumed retention drops no idempotency key" outlived its test, which still runs. It now names a case whose log has no settings.

@@ -62,6 +62,20 @@ class PendingRetentionTest {
   @Test
   void aReplacedDiskThatHeardNobodyAtItsStartStoresNoRetryTwice() {
     startWithTheTypoPending(3);
+    assertAReplacedDiskStoresNoRetryTwice();
+  }
+
+  @Test
+  void norDoesItIfItsLogHasNoSettings() {
+    plan(3);
+    files.dropProposals(true);
+    world.machines.forEach(it -> files.start(it, files.listing(world.machines, ofMinutes(10))));
+    storeWithKeys();
+    give(world.machines);
+    assertAReplacedDiskStoresNoRetryTwice();
+  }
+
+  private void assertAReplacedDiskStoresNoRetryTwice() {
     world.runFor(ofSeconds(15));
     var replaced = world.machines.getLast();
     var heal = world.isolate(List.of(replaced));
