@@ -164,7 +164,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Real storage in the simulator](real-storage-in-the-simulator.md)
 - [Sweeping the simulator](sweeping-the-simulator.md)
 - [What the audit found, run by run](audit-runs.md)
-- [Open bugs with no test](open-bugs-with-no-test.md)
+- [Open bugs with no test](open-bugs-with-no-test.md), and [marks that did not show](marks-that-did-not-show.md)
 - [What each release up to 0.5.0 fixed](fixes-by-release.md)
 - [What the fixes since 0.4.0 cost](what-the-fixes-cost.md)
 - [Distance and faults on one machine](dev-cluster.md)

@@ -51,7 +51,7 @@ The rows under "Scale" show only on many machines. The test of each is the workl
 |---|---|---|
 | `catch-up-on-full-hosts` | A publish takes 3 s | The refusals that real hosts had |
 | `full-disk-drops-readers` | A replica with a full disk sends its readers away | Whether that explains all 36 readers that the audit's seed 70109 dropped. It explains the first four |
-| `slowed-helper-delays-a-lane` | One seed of three is 1.9 s late in the first 5 s | On real processes the whole lane moved onto the slow link, about 7 s later. No seed of four did that |
+| `one-way-cut-to-a-helper` | The lane stops for 6 s | A lane that moves onto a slowed helper, as in 5 real trials of 7. None of 10 simulated seeds did that |
 | `stacked-device-hides-a-full-queue`, `slow-counters-hide-a-full-network` | Losses go uncounted, and a quarter of all packets are lost | The elections that followed on real hosts |
 | `new-columns-look-lost` | What `lantern status` says | The alert, and the refused move of a home of eight |
 | `frozen-forwarder-delays-followers` | A publish takes 0.57 s | A cut between a forwarder and a follower |
@@ -60,4 +60,4 @@ The rows under "Scale" show only on many machines. The test of each is the workl
 | `unfenced-home-serves-on` | A cluster of one region | Machines of 0.7.0, and a restore with no raised life |
 | `stray-folder-bars-a-region` | A drill's folder | Empty folders under a pending list, and an erased copy of a new region |
 
-A row that joins several cases has a test of only the first, unless it names more.
+Other rows that join several cases may have a test of only one.
