@@ -14,7 +14,7 @@ Two of them showed that no mend would do. A folder that was moved to another dis
 | Commit the order in the other regions' logs | By reading: it misses a region that is away, and goes back with a restore |
 | The config file numbers each home's life | Chosen. The operator knows the fact, and already gives every process a new file |
 
-[The design](../design/fence.md) has the rules. The package lost `FenceMemory`, `Sighting`, `Place` and `Footing`, the dial-backs, and both 10 s silence timers.
+[The design](../design/fence.md) has the rules. The package lost `FenceMemory`, `Sighting`, `Place` and `Footing`, the dial-backs, and the silence timers, but for [one that serves logs of 0.8.0](bugs/upgrade-forgets-a-replacement.md).
 
 ## Must one wrong file stop a home?
 
@@ -73,5 +73,5 @@ Each of these looks, from every process that takes part, like a sound history. A
 | A restore onto new machines, or `serve --form` on them, fences nobody unless the number is raised | A marked folder could refuse an unraised number. Every restore in place would then need a new file in every region |
 | Two sites that begin under one number never fence each other, if [the order's check](bugs/confirmed-and-given-up.md) misses that | A confirmed home could stop when a region lists other machines. A stale file would then stop a home that has moved |
 | A region on an old file does not stop the old machines [while the new home is down](bugs/stale-restart-forgets-the-fence.md) | It could believe its folder alone, as 0.8.0 did. A drill's folder would then stop a sound home |
-| For a home that 0.8.0 replaced, a folder from a drill of that release can still fence it, unless the folder was copied or is suspect | That record has no second source. Raising the number and marking the folders cures it |
+| For a home that 0.8.0 replaced, a folder from a drill of that release can still fence it, unless the folder was copied or is suspect, and the home answers | That record has no second source. Raising the number and marking the folders cures it |
 | [A drill of a home in its first life](bugs/first-life-drill-takes-publishes.md) can be passed publishes | None. A fix is written, and lacks its long runs |

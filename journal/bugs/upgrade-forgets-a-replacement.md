@@ -8,4 +8,6 @@
 
 **Fix.** A replica stores what it learns, and again ends the predecessors of an ordered home that works at its listed addresses.
 
-**Tests.** `FormerFenceFileTest.whatAMovedFolderLearnsAgainIsBelievedByTheNextProcess`, and `FormerFenceTest.aWorkingHomeThatWasOrderedEndsItsPredecessors`.
+**Again.** The tester then restored that region while the new home was down, and 20 of 20 were lost. So a replica also believes its copy of the log after 10 s, as 0.8.0 did. That is the one silence timer left, and it acts only on logs that 0.8.0 formed.
+
+**Tests.** `FormerFenceTest.anOrderInItsCopyOfTheLogEndsAHomeThatDoesNotAnswer`, `FormerFenceFileTest.whatAMovedFolderLearnsAgainIsBelievedByTheNextProcess`, and `FormerFenceTest.aWorkingHomeThatWasOrderedEndsItsPredecessors`.

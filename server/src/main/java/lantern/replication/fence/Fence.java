@@ -6,10 +6,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import lantern.base.cluster.FolderLife;
@@ -41,6 +43,9 @@ public final class Fence implements Endpoint {
   /** Time for a handshake and an answer over the longest link. */
   private static final long PATIENCE_TICKS = SECONDS.toNanos(3) / TICK_NANOS;
 
+  /** As long as 0.8.0 listened for a home before it believed a log that had replaced it. */
+  private static final long LISTEN_TICKS = SECONDS.toNanos(10) / TICK_NANOS;
+
   /** What this replica's lanes say. */
   public interface Logs {
     Holding own(long nowNanos);
@@ -62,6 +67,8 @@ public final class Fence implements Endpoint {
 
   /** Where this replica's file listed each raised life when it first heard that confirmed. */
   private final Map<Site, List<String>> sites = new LinkedHashMap<>();
+
+  private final Set<Long> drills = new HashSet<>();
 
   private long tickAtNanos;
   private long ticks;
@@ -369,8 +376,18 @@ public final class Fence implements Endpoint {
   private void readLogs(long nowNanos) {
     own = logs.own(nowNanos);
     for (var other : topology.regions()) {
-      if (!other.equals(home)) known.noteLogged(other, logs.copied(other).life());
+      if (other.equals(home)) continue;
+      var copy = logs.copied(other);
+      known.noteLogged(other, copy.life());
+      if (!copy.predecessors().isEmpty()) reviewOrderIn(copy, other, nowNanos);
     }
+  }
+
+  /** An order of 0.8.0 was a drill's if what it replaced still answers at the listed addresses. */
+  private void reviewOrderIn(Tenure copy, Region other, long nowNanos) {
+    if (answersFrom(other, nowNanos).anyMatch(it -> copy.predecessors().contains(it.tenure())))
+      drills.add(copy.id());
+    if (ticks > LISTEN_TICKS && !drills.contains(copy.id())) former = former.finding(other, copy);
   }
 
   /** Until its life is confirmed, a replica goes on looking for one that has the new file. */

@@ -18,6 +18,8 @@ import lantern.base.topic.Epoch;
 import lantern.replication.history.ShownLife;
 import lantern.replication.history.Tenure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sydney runs this release, and Lisbon's only replica runs 0.8.0 or was formed by it. */
 class FormerFenceTest {
@@ -53,7 +55,22 @@ class FormerFenceTest {
     assertTrue(lastTold().former().hasEnded(7));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderInItsCopyOfTheLogEndsAHomeThatDoesNotAnswer(boolean answers) {
+    var fence = start(1, new Tenure(7, true, List.of(3L), 1));
+    if (answers) answer(fence, new Tenure(3, false, List.of(), 1));
+
+    for (long millis = 0; millis < 11_000; millis += 200) fence.turn(millis * 1_000_000);
+
+    assertEquals(!answers, fence.refuses(PEER, new ShownLife(1, true, 3)));
+  }
+
   private Fence start(int filed, int logged) {
+    return start(filed, Tenure.UNNAMED.inLife(logged));
+  }
+
+  private Fence start(int filed, Tenure copy) {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     regions.put(LISBON, List.of(PEER));
     regions.put(new Region("sydney"), List.of(SELF));
@@ -66,7 +83,7 @@ class FormerFenceTest {
 
           @Override
           public Tenure copied(Region home) {
-            return Tenure.UNNAMED.inLife(logged);
+            return copy;
           }
         };
     var topology = new Topology(regions, 1).withLife(LISBON, filed);
