@@ -14,8 +14,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import lantern.base.access.Grant;
+import lantern.base.access.TokenLimits;
 import lantern.base.access.Verdict;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
@@ -94,6 +96,9 @@ final class EventStream extends Subscriber {
 
   /** For each topic, the most that the user could follow when it was taken. */
   private long[] allowedWith = {};
+
+  /** The most that the user's tokens have let in since. Null while it has no limit. */
+  private @Nullable AtomicLong peak;
 
   /** False only for HTTP/1.0, which has no chunks and which some proxies speak. */
   private boolean chunked;
@@ -197,14 +202,25 @@ final class EventStream extends Subscriber {
 
   @Override
   public boolean tryTakeSubscription(Topic topic) {
-    allowedWith[topics.indexOf(topic)] = topicsAllowedWith(topic);
+    long allowed = topicsAllowedWith(topic);
+    allowedWith[topics.indexOf(topic)] = allowed;
+    if (peak == null && allowed != TokenLimits.UNLIMITED && user() instanceof String user) {
+      peak = new AtomicLong();
+      shard.admission.resumable.track(user, peak);
+    }
     return super.tryTakeSubscription(topic);
+  }
+
+  @Override
+  void closeSession() {
+    super.closeSession();
+    if (peak != null && user() instanceof String user) shard.admission.resumable.forget(user, peak);
   }
 
   @Override
   public void giveBackSubscription(Topic topic) {
     if (user() instanceof String user) {
-      long allowed = allowedWith[topics.indexOf(topic)];
+      long allowed = Math.max(allowedWith[topics.indexOf(topic)], peak == null ? 0 : peak.get());
       shard.admission.resumable.noteLeft(
           user, topic, topicCount.heldByUser(), allowed, System.nanoTime());
     }

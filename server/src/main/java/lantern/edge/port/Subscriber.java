@@ -207,7 +207,11 @@ abstract class Subscriber extends Client implements Outlet {
     }
     if (tryTakeHeap(project, ClientHeap.SUBSCRIPTION_BYTES)) {
       // Another thread may have given its user the last since the limit was looked at.
-      if (topicCount.tryAdd(topicsAllowedWith(topic))) return true;
+      if (topicCount.tryAdd(topicsAllowedWith(topic))) {
+        if (topicCount.user() instanceof String user)
+          shard.admission.resumable.noteTaken(user, Math.min(topicCount.heldByUser(), maxTopics));
+        return true;
+      }
       shard.admission.heap.giveBack(user(), project, ClientHeap.SUBSCRIPTION_BYTES);
     }
     shard.admission.subscriptions.giveBack(user(), project, 1);

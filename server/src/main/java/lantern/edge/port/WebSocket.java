@@ -180,6 +180,9 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
   void read(Object message) {
     Session session = session();
     if (session == null) return;
+    // Of what was held back until the socket closed, only a goodbye still matters.
+    boolean isLeftOver = wire.valve.isShut() && !wire.channel().isOpen();
+    if (isLeftOver && !(message instanceof CloseWebSocketFrame)) return;
     isAwaited = false;
     if (rosters != null) rosters.attendee.noteHeard();
     switch (message) {

@@ -116,6 +116,10 @@ public final class Attendee {
     update(room);
   }
 
+  public boolean hasJoined(Topic topic, String id) {
+    return find(it -> it.topic.equals(topic) && it.id.equals(id)) != null;
+  }
+
   public void leave(Topic topic) {
     if (find(it -> it.topic.equals(topic)) instanceof Joined room) depart(room);
   }
@@ -125,7 +129,7 @@ public final class Attendee {
    * topic.
    */
   public void leave(Topic topic, String id) {
-    boolean hasJoined = find(it -> it.topic.equals(topic) && it.id.equals(id)) != null;
+    boolean hasJoined = hasJoined(topic, id);
     leave(topic);
     if (hasJoined || !hasRoster(topic)) return;
     var room = new Joined(topic, rosterOf(topic), presence.nextArrival());

@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lantern.base.access.Grant;
@@ -16,8 +18,16 @@ import lantern.base.access.TokenLimits;
 import lantern.base.admission.Outcome;
 import lantern.base.identity.RevocationKey;
 import lantern.base.identity.TokenId;
+import lantern.base.presence.MemberNote;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.Outlet;
+import lantern.edge.delivery.Session;
+import lantern.edge.port.protocol.ClientFrame;
+import lantern.edge.port.protocol.PresenceJson;
+import lantern.edge.presence.RosterWatches;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,10 +45,14 @@ class TokenInForceTest {
   /** The text of the notes to rooms' leaders. */
   private final List<String> notes = new CopyOnWriteArrayList<>();
 
+  private final List<MemberNote.Part> parts = new CopyOnWriteArrayList<>();
+
   TokenInForceTest() throws IOException {
     port.publisher =
         (drafts, _, answer) -> {
           notes.add(new String(drafts.getFirst().data(), ISO_8859_1));
+          if (MemberNote.isIn(drafts.getFirst()))
+            parts.addAll(MemberNote.in(drafts.getFirst()).parts());
           answer.accept(List.of(new Outcome.Stored(new Cursor(Epoch.NONE, 1), false)));
         };
   }
@@ -94,6 +108,82 @@ class TokenInForceTest {
 
     assertTrue(streams("d", "a", "b"));
     assertFalse(streams("d", "a", "b", "c"));
+  }
+
+  @Test
+  void aStreamKeepsItsTopicsThoughAnotherTokenHasSinceLetItsUserHoldMore() throws Exception {
+    allow("ana", 9);
+    Caller older = port.webSocket(TOKEN + "ana");
+    assertTrue(subscribes(older, "a"));
+    allow("ana", 2);
+    try (Caller stream = port.connect().request("GET /v1/events?topic=lisbon/b", TOKEN + "ana")) {
+      assertTrue(isServed(stream, 1));
+      assertTrue(subscribes(older, "c"));
+    }
+    Port.await(() -> port.gateway.viewers() == 1);
+
+    assertTrue(isServed(port.connect().request("GET /v1/events?topic=lisbon/b", TOKEN + "ana"), 1));
+  }
+
+  /** Another token of the same user can make its home's answer unknown for a moment. */
+  @Test
+  void aMemberChangesItsStateWhileItsTokenIsLookedUpAgainButTakesNoOtherId() throws Exception {
+    Shard shard = port.gateway.shards.getFirst();
+    Callable<List<Integer>> refusals =
+        () -> {
+          Session session = shard.delivery.open(Outlet.CLOSED, System.nanoTime());
+          var person = PresenceJson.person("ana", Grant.EVERYTHING);
+          var rosters = new RosterWatches(shard.presence, session, new NoWire(), person);
+          ToIntBiFunction<String, Boolean> answersToJoin =
+              (id, isCleared) -> {
+                int before = session.waitingRequests();
+                var join = new ClientFrame.Join("lisbon/board", id, new byte[] {'1'});
+                PresenceJson.join(join, shard.names, Grant.EVERYTHING, _ -> isCleared, rosters);
+                return session.waitingRequests() - before;
+              };
+          var _ = answersToJoin.applyAsInt("tab", true);
+          return List.of(
+              answersToJoin.applyAsInt("tab", false), answersToJoin.applyAsInt("other", false));
+        };
+
+    assertEquals(List.of(0, 1), shard.loop.submit(refusals).get());
+  }
+
+  private static final class NoWire implements RosterWatches.Wire {
+    @Override
+    public void putRoster(Topic topic, byte[] json) {}
+
+    @Override
+    public void putRefusedJoin(Frame.Failure why) {}
+
+    @Override
+    public void probe() {}
+
+    @Override
+    public Runnable tryKeepPastClose(Topic topic, int bytes) {
+      return () -> {};
+    }
+  }
+
+  @Test
+  void aGoodbyeThatIsReadTogetherWithRenewalsAndTheSocketsEndUnlistsAtOnce() throws Exception {
+    allow("ana", 9);
+    Caller socket = port.webSocket(TOKEN + "ana");
+    socket.say("{'type':'join','topic':'lisbon/board','id':'ana-tab'}");
+    Port.await(() -> hasNoteOf("ana-tab"));
+
+    try (var _ = port.holdSubscribersThread()) {
+      for (int i = 0; i < 20; i++) socket.say("{'type':'auth','token':'ana'}");
+      socket.frame(0x88, new byte[] {0x03, (byte) 0xe8}).finishSending();
+    }
+
+    Port.await(() -> parts.stream().anyMatch(TokenInForceTest::tellsOfAnEnd));
+    var end = parts.stream().filter(TokenInForceTest::tellsOfAnEnd).findFirst().orElseThrow();
+    assertEquals(1, end.leaves().size());
+  }
+
+  private static boolean tellsOfAnEnd(MemberNote.Part part) {
+    return !part.leaves().isEmpty() || part.members().stream().anyMatch(MemberNote.Member::isLost);
   }
 
   @ParameterizedTest
@@ -179,14 +269,20 @@ class TokenInForceTest {
   /** Whether one stream is given them all. It is then closed. */
   private boolean streams(String... topics) throws Exception {
     String query = Stream.of(topics).map("topic=lisbon/"::concat).collect(Collectors.joining("&"));
-    int served = 0;
+    boolean isServed;
     try (Caller stream = port.connect().request("GET /v1/events?" + query, TOKEN + "ana")) {
-      for (String line = ""; served < topics.length && !line.contains("'limit':'token'"); ) {
-        line = stream.line();
-        if (line.contains("'subscribed'")) served++;
-      }
+      isServed = isServed(stream, topics.length);
     }
     Port.await(() -> port.gateway.viewers() == 0);
-    return served == topics.length;
+    return isServed;
+  }
+
+  private static boolean isServed(Caller stream, int topics) throws IOException {
+    int served = 0;
+    for (String line = ""; served < topics && !line.contains("'limit':'token'"); ) {
+      line = stream.line();
+      if (line.contains("'subscribed'")) served++;
+    }
+    return served == topics;
   }
 }

@@ -2,8 +2,13 @@ package lantern.edge.port.limits;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +33,41 @@ public final class ResumableTopics {
 
   private final SequencedMap<Key, Left> left = new LinkedHashMap<>();
 
+  /** By user, one for each open stream that has a limit. */
+  private final Map<String, List<AtomicLong>> peaks = new ConcurrentHashMap<>();
+
+  /** Raises the peak to the most that any token's own limit lets the user hold from now on. */
+  public void track(String user, AtomicLong peak) {
+    peaks.compute(
+        user,
+        (_, known) -> {
+          List<AtomicLong> all = known == null ? new ArrayList<>(1) : known;
+          all.add(peak);
+          return all;
+        });
+  }
+
+  public void forget(String user, AtomicLong peak) {
+    peaks.computeIfPresent(user, (_, all) -> all.remove(peak) && all.isEmpty() ? null : all);
+  }
+
+  /**
+   * @param held the user's subscriptions, up to the limit of the token that has just taken one
+   */
+  public void noteTaken(String user, long held) {
+    peaks.computeIfPresent(
+        user,
+        (_, all) -> {
+          for (AtomicLong peak : all) if (peak.get() < held) peak.set(held);
+          return all;
+        });
+  }
+
   /**
    * @param held all the user's subscriptions, this one included
-   * @param allowed how many the user could hold with this one when it was taken. It returns among
-   *     no more, so a topic that only a low limit let in gains nothing from an earlier high one
+   * @param allowed how many the user could hold with this one when it was taken, or its stream's
+   *     peak if that is higher. It returns among no more, so a topic that only a low limit let in
+   *     gains nothing from an earlier high one
    */
   public synchronized void noteLeft(
       String user, Topic topic, long held, long allowed, long nowNanos) {

@@ -33,6 +33,7 @@ public final class FrameDecoder extends WebSocket13FrameDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
-    if (!valve.isShut()) super.decode(context, in, out);
+    // What it holds when the socket closes may end in a goodbye.
+    if (!valve.isShut() || !context.channel().isOpen()) super.decode(context, in, out);
   }
 }

@@ -43,9 +43,11 @@ public final class PresenceJson {
       if (join.state().length > Attendee.MAX_STATE_BYTES) {
         throw new Refusal(ErrorCode.TOO_LARGE, "a state is at most 256 bytes of JSON");
       }
-      if (!cleared.test(topic.home()))
+      String id = quoted(join.id());
+      // A member stays for as long as its watch of the roster does, which a doubt ends.
+      if (!to.attendee.hasJoined(topic, id) && !cleared.test(topic.home()))
         throw RevokedTokens.notKnown(ErrorCode.NOT_READY, topic.home());
-      to.attendee.join(topic, quoted(join.id()), new String(join.state(), UTF_8));
+      to.attendee.join(topic, id, new String(join.state(), UTF_8));
     } catch (Refusal refusal) {
       to.refuseJoin(refusal.asFrame(join.topic()));
     }
