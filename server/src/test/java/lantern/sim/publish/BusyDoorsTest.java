@@ -72,16 +72,19 @@ class BusyDoorsTest {
   }
 
   private AdmissionController doorOf(Machine machine) {
-    var others = world.machines.stream().filter(it -> !it.equals(machine)).toList();
-    SharedCap.cap(world, List.of(machine), others, HOST_BYTES_PER_SECOND);
-    var door =
-        new AdmissionController(
-            (drafts, _, answer) -> world.author.publish(machine, drafts, answer),
-            new InFlight(32 << 20),
-            machine.region,
-            world.time::nowNanos);
+    var door = doorOfACappedHost(world, machine, HOST_BYTES_PER_SECOND);
     keepTurning(door);
     return door;
+  }
+
+  static AdmissionController doorOfACappedHost(World world, Machine machine, int bytesPerSecond) {
+    var others = world.machines.stream().filter(it -> !it.equals(machine)).toList();
+    SharedCap.cap(world, List.of(machine), others, bytesPerSecond);
+    return new AdmissionController(
+        (drafts, _, answer) -> world.author.publish(machine, drafts, answer),
+        new InFlight(32 << 20),
+        machine.region,
+        world.time::nowNanos);
   }
 
   private void keepTurning(AdmissionController door) {

@@ -5,16 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import lantern.KnownBug;
 import lantern.base.admission.AdmissionController;
 import lantern.base.admission.Draft;
-import lantern.base.admission.InFlight;
 import lantern.base.admission.Outcome;
 import lantern.sim.Settings;
-import lantern.sim.SharedCap;
 import lantern.sim.World;
 import org.junit.jupiter.api.Test;
 
@@ -29,15 +26,7 @@ class SuddenFloodTest {
   void aHomeThatStoresLittleRefusesWithinASecond() {
     try (var world = World.running(Settings.of(3).withLanes(2), 1)) {
       for (var machine : world.machines) {
-        var others = new ArrayList<>(world.machines);
-        others.remove(machine);
-        SharedCap.cap(world, List.of(machine), others, HOST_BYTES_PER_SECOND);
-        var door =
-            new AdmissionController(
-                (drafts, _, answer) -> world.author.publish(machine, drafts, answer),
-                new InFlight(32 << 20),
-                machine.region,
-                world.time::nowNanos);
+        var door = BusyDoorsTest.doorOfACappedHost(world, machine, HOST_BYTES_PER_SECOND);
         flood(world, door, 800);
       }
 
