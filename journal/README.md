@@ -7,7 +7,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Consensus and recovery
 
 - [The fault model, read again](the-fault-model.md)
-- [Fencing a replaced home](fencing-a-replaced-home.md), and then [a stated life](a-stated-life.md)
+- [Fencing a replaced home](fencing-a-replaced-home.md), and then [a stated life](a-stated-life.md), with [its tests](testing-the-stated-life.md)
 - [Refusing tokens that have a name and no date](undated-tokens.md)
 - [Forming on an order](forming-on-an-order.md)
 - [Settings in the log](settings-in-the-log.md)

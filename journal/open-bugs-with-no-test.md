@@ -4,6 +4,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 
 | Issue | All that is known | Why no test shows it |
 |---|---|---|
+| A raised life that `lantern status` omits, and a marked replica on a wrong file | A model's runs on real processes | They were reported too late to be given tests |
 | [A second cut](bugs/second-cut-makes-feeds-late.md) and [closed streams](bugs/restart-closes-open-streams.md) | A model's last record of clients' requests | The second cut did not show in four simulated scenes, with cuts of 3 to 20 s that healed 3 to 7 s before the next. The streams' script did not repeat |
 | One more reset after a rebuild and a power cut | [Seed 8800032 of `columns`](changed-checks-since-0.7.0.md#what-a-new-draw-of-the-worlds-exposed), with `-DreplaceHomes=true` | It was seen in one world, and has not been reduced to a scenario |
 | A second copy after an order waited in a queue | [Seed 1489 of `faults`](changed-checks-since-0.7.0.md#what-a-new-draw-of-the-worlds-exposed) | It has not been reduced to a scenario. The relay's judge excuses it |

@@ -53,3 +53,7 @@ One was seen on starved cores, with a region of one replica, and has not been re
 ## A spike that was no longer one
 
 `slow-disks.test.ts` required a 429 in the first two seconds of its spike. Once doors heard their leaders' queues, the home stored nearly all of the 45 MB a second that a busy machine could offer: 0 to 20 of 200 requests were refused, and two runs in four had none. The spike now grows, by bursts, until one is refused. Six runs passed, and one of them needed the bursts.
+
+## A handler that came too late
+
+`KeptBytesTest.aPublishThatOutlivesItsConnectionDoesNotKeepIt` failed once in a full run, having seen no socket. It added its handler to the listener from the test's thread, and Netty then skips that handler until the loop has taken it up. It now adds it on the loop, and waits.

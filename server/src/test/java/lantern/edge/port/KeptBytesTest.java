@@ -233,7 +233,9 @@ class KeptBytesTest {
               context.fireChannelRead(accepted);
             }
           };
-      port.gateway.listener.pipeline().addFirst(watcher);
+      // From another thread, a handler takes effect only later, and would miss the socket.
+      var listener = port.gateway.listener;
+      listener.eventLoop().submit(() -> listener.pipeline().addFirst(watcher)).sync();
       var socket = new Socket();
       new Caller(socket, port.gateway.address()).post(SLOW_EVENT);
       Runnable answer = slow.answers.take();
