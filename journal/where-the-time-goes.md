@@ -18,6 +18,7 @@
 6. With the doors and the pacing mended, is the final design better or worse than 0.7.0 at the full size? The last run had no control, and one region has only one large home.
 
    **Better in most phases, and slower to heal.**
+7. The slowest 1% waits at a few hosts that lose time, and a heal waits for the backlog's pace. Which of the changes that go round those waits shortens its hop, and do they together beat 0.8.0? One machine has no stolen time, no tunnel that drops packets, and no room for 40 replicas of two cores. One region of 40 is the smallest that has shown this tail. It plays once with each change turned on and off in turns, and then beside 0.8.0.
 
 ## The final design on five regions
 
