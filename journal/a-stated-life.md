@@ -74,4 +74,3 @@ Each of these looks, from every process that takes part, like a sound history. A
 | Two sites that begin under one number never fence each other, if [the order's check](bugs/confirmed-and-given-up.md) misses that | A confirmed home could stop when a region lists other machines. A stale file would then stop a home that has moved |
 | A region on an old file does not stop the old machines [while the new home is down](bugs/stale-restart-forgets-the-fence.md) | It could believe its folder alone, as 0.8.0 did. A drill's folder would then stop a sound home |
 | For a home that 0.8.0 replaced, a folder from a drill of that release can still fence it, unless the folder was copied or is suspect, and the home answers | That record has no second source. Raising the number and marking the folders cures it |
-| [A drill of a home in its first life](bugs/first-life-drill-takes-publishes.md) can be passed publishes | None. A fix is written, and lacks its long runs |

@@ -29,7 +29,7 @@ public record FolderLife(int number, boolean isConfirmed, int fencedBy) {
 
   /** For a folder that is marked, or has no entry of its home. */
   public FolderLife taking(int life) {
-    return new FolderLife(life, life == Lives.FIRST, fencedBy);
+    return new FolderLife(life, false, fencedBy);
   }
 
   public FolderLife confirmed() {

@@ -306,6 +306,7 @@ public final class Fence implements Endpoint {
     if (listsThisMachine(answer)) return;
     // A file that has both raised the number and dropped all these machines needs no second.
     if (ours.filed() > life.number() && listsOnlyOthers(answer)) known.learn(home, ours.filed());
+    if (life.number() == Lives.FIRST) return;
     isDisowned |= answer.hasBegun() && ours.filed() == life.number() && hasBegun();
   }
 

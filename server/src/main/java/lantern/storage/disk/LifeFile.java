@@ -9,7 +9,7 @@ import lantern.base.cluster.Topology;
 
 /**
  * Keeps a folder's {@link FolderLife}. It is stored twice, so that either copy may be damaged. A
- * folder in its first life has neither until it is fenced.
+ * folder that an earlier release wrote has neither.
  */
 final class LifeFile implements FolderLife.Store {
   private static final List<String> FILES = List.of("life", "life.copy");
@@ -49,7 +49,7 @@ final class LifeFile implements FolderLife.Store {
    */
   void claim(Region home, Topology file, boolean isMarked, boolean hasEntries) throws IOException {
     int life = file.life(home);
-    if (isMarked || (!hasEntries && life != stored.number())) {
+    if (isMarked || !hasEntries) {
       wanted = stored.taking(life);
       if (isDue()) store();
     } else if (stored.number() > life) {

@@ -216,13 +216,11 @@ class NewLifeTest extends LostHome {
   }
 
   @Test
-  @KnownBug("first-life-drill-takes-publishes")
   void norDoesADrillOfARestoreInAFirstLife() {
     drillUnderTheRealNumber(true);
   }
 
   @Test
-  @KnownBug("first-life-drill-takes-publishes")
   void norOneThatFormsThereUnconfirmed() {
     drillUnderTheRealNumber(false);
   }

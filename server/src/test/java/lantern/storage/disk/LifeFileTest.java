@@ -47,14 +47,15 @@ class LifeFileTest {
   }
 
   @Test
-  void aFirstLifeNeedsNoFileAndARaisedNumberDoesNotChangeIt() throws IOException {
-    assertEquals(FolderLife.FIRST, open(1, false, false));
+  void entriesWithNoFileAreOfAFirstLifeWhateverTheNumber() throws IOException {
+    assertEquals(FolderLife.FIRST, open(1, false, true));
     assertEquals(FolderLife.FIRST, open(2, false, true));
     assertFalse(Files.exists(folder.resolve("life")));
   }
 
   @Test
   void anEmptyFolderTakesTheFilesNumberAndKeepsIt() throws IOException {
+    assertEquals(new FolderLife(1, false, 0), open(1, false, false));
     assertEquals(new FolderLife(3, false, 0), open(3, false, false));
     assertEquals(new FolderLife(2, false, 0), open(2, false, false));
     assertEquals(new FolderLife(2, false, 0), open(3, false, true));
