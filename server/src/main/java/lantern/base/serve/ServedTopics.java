@@ -54,6 +54,11 @@ public final class ServedTopics implements Topics {
   }
 
   @Override
+  public void holdForReplay(Topic topic) {
+    sources.get(sourceOf(topic)).holdForReplay(topic);
+  }
+
+  @Override
   public void backlog(long moreBytes) {
     for (var source : sources) source.backlog(moreBytes);
   }

@@ -46,6 +46,9 @@ public interface TopicSource {
   /** As {@link Topics#read}, for a topic that has been fetched. */
   void read(Read read, Consumer<Page> answer);
 
+  /** See {@link Topics#holdForReplay}. */
+  void holdForReplay(Topic topic);
+
   /** See {@link Topics#backlog}. */
   void backlog(long moreBytes);
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import lantern.base.cluster.LaneId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,12 @@ public interface Topics {
    */
   default void backlog(long moreBytes) {}
 
+  /**
+   * Says that a replay of the topic has yet to end. Its lane then keeps expired events for a while,
+   * as it does when they are read. Say it again every few seconds.
+   */
+  default void holdForReplay(Topic topic) {}
+
   /** Reads for one gateway, which is given {@link Page.Packed} in place of events. Any thread. */
   interface Reader {
     /** As {@link Topics#read}. */
@@ -56,6 +63,9 @@ public interface Topics {
 
     /** Call it once for each answer. While too many bytes are unreleased, further reads wait. */
     void release(Answer answer);
+
+    /** As {@link Topics#holdForReplay}. A lane that is not kept here is ignored. */
+    void holdForReplay(LaneId lane);
 
     /** Reads that still wait are never answered. */
     void close();

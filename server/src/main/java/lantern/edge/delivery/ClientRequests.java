@@ -2,6 +2,7 @@ package lantern.edge.delivery;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,11 @@ final class ClientRequests {
   void forEachSubscribe(Consumer<Topic> action) {
     if (queue == null) return;
     for (var request : queue) if (request instanceof Subscribe it) action.accept(it.topic);
+  }
+
+  Stream<Subscribe> subscribes() {
+    if (queue == null) return Stream.empty();
+    return queue.stream().filter(Subscribe.class::isInstance).map(Subscribe.class::cast);
   }
 
   private ArrayDeque<Request> queue() {

@@ -225,6 +225,13 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
     return isKnown ? OptionalLong.of(completeAsOfNanos) : OptionalLong.empty();
   }
 
+  /**
+   * It has yet to reach the head that its cursor found, so what it lacks may be about to expire.
+   */
+  boolean isReplaying() {
+    return state != IDLE && (!answered || completeAsOfNanos == UNKNOWN_NANOS);
+  }
+
   void end() {
     if (state != IDLE) noteCaughtUp();
     state = ENDED;

@@ -43,6 +43,18 @@ final class Subscriptions {
     return all().stream().filter(it -> topic.equals(SessionReport.Place.nameOf(it))).toList();
   }
 
+  /** Keeps the events of each cursor that had come by then, and whose replay has yet to end. */
+  void holdReplays(long cameByNanos) {
+    for (Subscription it : all()) {
+      if (it instanceof EventSubscription && it.isReplaying() && it.arrivedNanos - cameByNanos <= 0)
+        delivery.topics.holdForReplay(it.feed.topic);
+    }
+    requests
+        .subscribes()
+        .filter(it -> it.arrivedNanos() - cameByNanos <= 0 && permitted.test(it.topic()))
+        .forEach(it -> delivery.topics.holdForReplay(it.topic()));
+  }
+
   boolean hasLateWatch(long nowNanos) {
     for (Subscription subscription : all()) {
       if (subscription instanceof ValueWatch watch && watch.isLate(nowNanos)) return true;

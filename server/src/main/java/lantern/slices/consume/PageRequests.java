@@ -3,9 +3,12 @@ package lantern.slices.consume;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import lantern.base.batch.PartUnpacker;
+import lantern.base.cluster.LaneId;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.base.serve.TopicSource;
@@ -32,6 +35,10 @@ final class PageRequests {
   private final Map<Long, Wanted> sent = new LinkedHashMap<>();
   private final Map<String, Integer> readsByProject = new HashMap<>();
   private final Map<Topic, Integer> readsByTopic = new HashMap<>();
+
+  /** Lanes whose replays the replica has yet to be told of. Guarded by this. */
+  private final Set<LaneId> toHold = new LinkedHashSet<>();
+
   private long urgentBytes;
   private int laterPages;
   private long lastId;
@@ -56,7 +63,13 @@ final class PageRequests {
     unsent.add(new Wanted(read, isUrgent, answer));
   }
 
+  /** Safe on any thread. */
+  synchronized void hold(LaneId lane) {
+    toHold.add(lane);
+  }
+
   void send(Link link, FrameBatcher<SliceRequest> batcher, long nowNanos) {
+    sendHolds(batcher, nowNanos);
     for (Wanted wanted; (wanted = unsent.poll()) != null; ) {
       sent.put(++lastId, wanted);
       var read = wanted.read;
@@ -107,6 +120,12 @@ final class PageRequests {
 
   int size() {
     return unsent.size() + sent.size();
+  }
+
+  private synchronized void sendHolds(FrameBatcher<SliceRequest> batcher, long nowNanos) {
+    if (toHold.isEmpty()) return;
+    for (var lane : toHold) batcher.add(new SliceRequest.Hold(lane), nowNanos);
+    toHold.clear();
   }
 
   private void answer(Wanted wanted, Page page) {

@@ -290,6 +290,11 @@ public final class Upstream implements Endpoint, TopicSource, Freshness {
   }
 
   @Override
+  public void holdForReplay(Topic topic) {
+    sourceOf(topic).pages.hold(topic.lane(topology));
+  }
+
+  @Override
   public void backlog(long moreBytes) {
     backlogBytes.addAndGet(moreBytes);
   }

@@ -138,8 +138,12 @@ public sealed interface SliceRequest extends SliceMessage {
   /** For the lane's home. It gets no answer. */
   record Testify(LaneId lane, Testimony testimony) implements SliceRequest {}
 
+  /** See {@link Topics#holdForReplay}. It gets no answer, and release 0.8.0 skips it. */
+  record Hold(LaneId lane) implements SliceRequest {}
+
   default void writeTo(WireWriter out) {
     switch (this) {
+      case Hold(LaneId lane) -> SliceMessage.write(lane, out.number(9));
       case Testify(LaneId lane, Testimony testimony) ->
           TestimonyCodec.write(testimony, SliceMessage.write(lane, out.number(8)));
       case AskSeals(SealQuestion question) -> question.write(out.number(7));
@@ -185,7 +189,7 @@ public sealed interface SliceRequest extends SliceMessage {
   }
 
   static SliceRequest readFrom(WireReader in) {
-    return switch (in.kind(9)) {
+    return switch (in.kind(10)) {
       case 0 -> readAttach(in);
       case 1 -> new StandBy(SliceConsumer.readFrom(in), in.flag(), in.hasMore() && in.flag());
       case 2 ->
@@ -200,7 +204,8 @@ public sealed interface SliceRequest extends SliceMessage {
       case 5 -> readRead(in);
       case 6 -> new Publish(in.count(), in.int64(), in.list(() -> PublishCodec.readDraft(in)));
       case 7 -> new AskSeals(SealQuestion.read(in));
-      default -> new Testify(SliceMessage.readLane(in), TestimonyCodec.read(in));
+      case 8 -> new Testify(SliceMessage.readLane(in), TestimonyCodec.read(in));
+      default -> new Hold(SliceMessage.readLane(in));
     };
   }
 

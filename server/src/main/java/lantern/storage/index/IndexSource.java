@@ -69,6 +69,11 @@ record IndexSource(
   }
 
   @Override
+  public void holdForReplay(Topic topic) {
+    hold(topic.lane(topology));
+  }
+
+  @Override
   public void backlog(long moreBytes) {
     replayer.backlog(moreBytes);
   }
@@ -100,10 +105,19 @@ record IndexSource(
       }
 
       @Override
+      public void holdForReplay(LaneId lane) {
+        hold(lane);
+      }
+
+      @Override
       public void close() {
         reader.close();
       }
     };
+  }
+
+  private void hold(LaneId lane) {
+    if (lanes.get(lane) instanceof Indexer kept) kept.history().runs.noteReplay();
   }
 
   /** Null also if the topic's head is on disk and cannot be fetched now. */

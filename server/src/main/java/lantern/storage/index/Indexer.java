@@ -343,7 +343,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   private void noteReaders() {
-    if (history.runs.takeWasExpiredRead()) replayHold.noteOwnReader(history.last());
+    if (history.runs.takeHasReplay()) replayHold.noteOwnReader(history.last());
   }
 
   @Override

@@ -35,7 +35,7 @@ final class ReplayHold {
     this.expiredAsOf = expiredAsOf;
   }
 
-  /** A replay has just read expired events here. */
+  /** A replay here has just read expired events, or waits for its turn. */
   void noteOwnReader(Entry applied) {
     ownReaderUntilMillis = applied.clockMillis() + AFTER_BACKLOG_MILLIS;
     holdForReader(applied);

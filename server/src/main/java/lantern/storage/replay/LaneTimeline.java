@@ -2,7 +2,10 @@ package lantern.storage.replay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import lantern.base.log.Entry;
 import lantern.base.topic.Epoch;
 
@@ -17,13 +20,15 @@ import lantern.base.topic.Epoch;
 public final class LaneTimeline {
   private static final long MIN_STEP_MILLIS = 100;
 
-  /** They reach back at least 50 s. An expired event seldom stays on disk for so long. */
-  private static final int MAX_EXPIRIES = 512;
+  /** They reach back at least 200 s, which is longer than a replay can hold an expired event. */
+  private static final int MAX_EXPIRIES = 2048;
 
   private record Expiry(long clockMillis, long throughPosition) {}
 
+  private static final Comparator<Expiry> BY_CLOCK = Comparator.comparingLong(Expiry::clockMillis);
+
   /** The oldest first. */
-  private final ArrayDeque<Expiry> expiries = new ArrayDeque<>();
+  private final List<Expiry> expiries = new ArrayList<>();
 
   private Epoch epoch = Epoch.NONE;
   private long epochFromClockMillis;
@@ -39,7 +44,7 @@ public final class LaneTimeline {
       epoch = entry.epoch();
       epochFromClockMillis = lastClockMillis;
     }
-    var newest = expiries.peekLast();
+    var newest = expiries.isEmpty() ? null : expiries.getLast();
     if (newest != null
         && (newest.throughPosition == lastExpiredThrough
             || lastClockMillis - newest.clockMillis < MIN_STEP_MILLIS)) return;
@@ -51,10 +56,8 @@ public final class LaneTimeline {
   public synchronized long expiredThroughAt(long nanos) {
     if (expiries.isEmpty() || nanos - lastAddedNanos >= 0) return lastExpiredThrough;
     long clockMillis = lastClockMillis - Math.ceilDiv(lastAddedNanos - nanos, 1_000_000);
-    for (var expiry : expiries.reversed()) {
-      if (expiry.clockMillis <= clockMillis) return expiry.throughPosition;
-    }
-    return expiries.getFirst().throughPosition;
+    int found = Collections.binarySearch(expiries, new Expiry(clockMillis, 0), BY_CLOCK);
+    return expiries.get(found >= 0 ? found : Math.max(0, -found - 2)).throughPosition;
   }
 
   /** The newest entry's epoch had begun by then. */

@@ -97,7 +97,7 @@ final class PageReader implements AutoCloseable {
       for (; !pages.isEmpty(); pages.removeFirst()) {
         var page = pages.getFirst();
         if (page.isAnswered()) continue;
-        if (page.needsExpiredEvents()) view.runs().noteExpiredRead();
+        if (page.needsExpiredEvents()) view.runs().noteReplay();
         if (older.contains(page)) source.older.accept(page.request);
         else if (hasRoom.test(page.request.account())) from.fill(page);
         else left.add(page.request);

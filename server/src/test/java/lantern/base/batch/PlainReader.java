@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import lantern.base.cluster.LaneId;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 
@@ -16,6 +17,9 @@ public record PlainReader(Topics topics) implements Topics.Reader {
 
   @Override
   public void release(Topics.Answer answer) {}
+
+  @Override
+  public void holdForReplay(LaneId lane) {}
 
   @Override
   public void close() {}

@@ -1,6 +1,7 @@
 package lantern.sim.cost;
 
 import java.util.function.Consumer;
+import lantern.base.cluster.LaneId;
 import lantern.base.topic.Topics;
 
 /** Charges a replica for the pages that it reads for another column. */
@@ -19,6 +20,11 @@ public record PaidReader(Topics.Reader reader, Processor processor) implements T
   @Override
   public void release(Topics.Answer answer) {
     reader.release(answer);
+  }
+
+  @Override
+  public void holdForReplay(LaneId lane) {
+    reader.holdForReplay(lane);
   }
 
   @Override

@@ -57,6 +57,11 @@ record PaidTopics(Instance process, Scoreboard scores) implements Topics {
   }
 
   @Override
+  public void holdForReplay(Topic topic) {
+    process.topics().holdForReplay(topic);
+  }
+
+  @Override
   public void backlog(long moreBytes) {
     process.topics().backlog(moreBytes);
   }

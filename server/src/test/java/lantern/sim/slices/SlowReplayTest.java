@@ -11,7 +11,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
@@ -19,6 +18,7 @@ import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
+import lantern.sim.Viewer;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -68,9 +68,37 @@ class SlowReplayTest {
   }
 
   @Test
-  @KnownBug("replay-holds-only-its-lane")
   void aYoungCursorOutlastsItsConnectionsReplayOfAnotherLane() {
     world = World.running(settings().withLanes(2), 1);
+    replaysWhole(world.view(backlogInTwoLanes(), List.of(world.machines.getFirst())), 60);
+  }
+
+  @Test
+  void onAGatewayToo() {
+    world = World.running(settings().withLanes(2), 1);
+    var gateway = world.addGateway(world.machines.getFirst().region);
+    // Its pages take a round trip, so some reads find none.
+    replaysWhole(world.view(backlogInTwoLanes(), List.of(gateway)), 40);
+  }
+
+  @Test
+  void aReplayThatHasStoppedReadingHoldsNothing() {
+    world = World.running(settings().withLanes(2), 1);
+    var topics = backlogInTwoLanes();
+    var replica = world.machines.getFirst();
+    var viewer = world.view(topics, List.of(replica));
+    viewer.readOnce();
+
+    world.runFor(ofSeconds(90));
+
+    var topic = topics.getLast();
+    var first = new Cursor(replica.process.topics.head(topic).orElseThrow().epoch(), 0);
+    assertEquals(1, viewer.connections);
+    assertInstanceOf(Page.Expired.class, read(replica, topic, first));
+  }
+
+  /** 400 topics of one lane and then one of the other, whose events have 5 s left. */
+  private List<Topic> backlogInTwoLanes() {
     var replica = world.machines.getFirst();
     var lanes = world.topology.lanes();
     var many =
@@ -81,11 +109,13 @@ class SlowReplayTest {
     for (int i = 0; i < 12; i++)
       world.publish(replica, topics.stream().map(it -> world.author.noise(it, 3000)).toList());
     world.runFor(ofSeconds(15));
+    return topics;
+  }
 
-    var viewer = world.view(topics, List.of(replica));
-    for (int read = 0; read < 2000; read++) {
+  private void replaysWhole(Viewer viewer, int everyMillis) {
+    for (int read = 0; read < 120_000 / everyMillis; read++) {
       viewer.readOnce();
-      world.runFor(ofMillis(60));
+      world.runFor(ofMillis(everyMillis));
     }
 
     assertEquals(List.of(), viewer.resets);
@@ -113,8 +143,12 @@ class SlowReplayTest {
 
   private Page read(Machine machine, int count) {
     var after = new Cursor(last.epoch(), last.seq() - 12 + count);
+    return read(machine, world.topics.getFirst(), after);
+  }
+
+  private Page read(Machine machine, Topic topic, Cursor after) {
     var pages = new ArrayList<Page>();
-    var read = new Topics.Read(world.topics.getFirst(), after, 1, 1, true);
+    var read = new Topics.Read(topic, after, 1, 1, true);
     machine.process.topics.read(read, pages::add);
     assertTrue(world.time.run(ofSeconds(10).toNanos(), () -> !pages.isEmpty()));
     return pages.getFirst();
