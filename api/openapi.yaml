@@ -160,6 +160,7 @@ paths:
           in: query
           description: A cursor for each `topic` and then each `watch`, joined by commas, as in the stream's `id:`.
           schema: { type: string }
+        - { name: owned_after, in: query, description: Asks for that field in `subscribed`., schema: { type: integer, const: 1 } }
         - { name: Last-Event-ID, in: header, description: Overrides `cursor`., schema: { type: string } }
         - { name: seal, in: query, description: "Your seals, joined by commas. It also asks for seals.", schema: { type: string } }
         - { name: every_ms, in: query, schema: { type: integer, enum: [0, 250, 1000, 5000] } }

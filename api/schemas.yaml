@@ -149,6 +149,7 @@ $defs:
       topic: { $ref: "#/$defs/Topic" }
       cursor: { $ref: "#/$defs/Cursor" }
       last: { type: integer, minimum: 0, maximum: 1000 }
+      owned_after: { description: Asks for that field in `subscribed`., type: boolean }
   WatchFrame:
     description: Asks for the newest event, and then newer ones. The cursor names a value that you have.
     type: object
@@ -211,6 +212,7 @@ $defs:
       seq: { $ref: "#/$defs/Seq" }
       head: { $ref: "#/$defs/Seq" }
       quiet_since: { description: "An earlier epoch, after which the topic has had no event.", type: string }
+      owned_after: { description: "If asked for: the topic's owner wrote each later event. Null if no owner is known.", type: [integer, "null"] }
   EventFrame:
     description: One event. Its cursor has the epoch of the last `subscribed` or `reset`.
     type: object

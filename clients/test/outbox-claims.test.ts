@@ -1,14 +1,14 @@
 // No board may be left without an owner, and no bad board may hold a relay up.
 
-import { deepEqual, rejects } from 'node:assert/strict';
+import { deepEqual, equal, rejects } from 'node:assert/strict';
 import { readdirSync, rmSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
-import { Publisher } from 'lantern-client';
+import { Lantern, Publisher } from 'lantern-client';
 import type pg from 'pg';
+import Socket from 'ws';
 import { outcomes, range } from '../typescript/test/fakes.ts';
 import { answers, freePort, until } from './cluster.ts';
-import { knownBug } from './marks.ts';
 import { type RelayOptions, Rig, soon } from './outbox-rig.ts';
 import { tokenOf } from './people.ts';
 
@@ -35,32 +35,48 @@ const startRelay = (t: TestContext, options?: RelayOptions) =>
   rig.startRelay(t, { replicas: rig.cluster.addresses('lisbon').join(), ...options });
 const passesOf = ({ log }: { log: string }) => log.split('claimed the boards of lisbon').length - 1;
 
-test("a live page shows no stranger's event on a board that has yet to be claimed", {
-  ...knownBug('unclaimed-board-shows-a-stranger'),
-}, async (t) => {
-  const topic = 'lisbon/unclaimed/board';
-  const relay = startRelay(t);
-  await until('it has claimed', () => passesOf(relay));
-  // As a relay of 0.5.0 leaves a board during an upgrade: its one event named no writer.
-  await rig.postgres.pool.query(`insert into boards values ('${topic}', 1, '{}');
-    insert into outbox values ('${topic}', 1, '1'); set constraints all immediate;
-    set local lantern.relay = 'on'; delete from outbox`);
-  await publishForeign(topic);
-  const page = { state: '', shownAs: [] as string[], loads: 0 };
-  rig.connect(t, 'lisbon').follow(topic, {
-    load: () => rig.fetchBoard(topic).finally(() => page.loads++),
-    onEvent: () => page.shownAs.push(page.state),
-    onState: (state) => Object.assign(page, { state }),
+class BlockedSocket extends Socket {
+  constructor(url: string) {
+    super(url.replace('/v1/ws', '/blocked'));
+  }
+}
+
+for (const [transport, WebSocket] of [
+  ['socket', Socket],
+  ['stream', BlockedSocket],
+] as const) {
+  test(`a live page on a ${transport} shows no stranger's event before its board is claimed`, async (t) => {
+    const topic = `lisbon/unclaimed/${transport}`;
+    const relay = startRelay(t);
+    await until('it has claimed', () => passesOf(relay));
+    // A board whose one event named no writer, as one does that has lost its owner.
+    await rig.postgres.pool.query(`insert into boards values ('${topic}', 1, '{}');
+      insert into outbox values ('${topic}', 1, '1'); set constraints all immediate;
+      set local lantern.relay = 'on'; delete from outbox`);
+    await publishForeign(topic);
+    const page = { state: '', shown: [] as string[], loads: 0 };
+    const options = { addresses: rig.cluster.addresses('lisbon'), token: rig.cluster.token(600) };
+    const lantern = new Lantern({ ...options, WebSocket, onError() {} });
+    t.after(() => lantern.close());
+    lantern.follow<{ card: string }>(topic, {
+      load: () => rig.fetchBoard(topic).finally(() => page.loads++),
+      onEvent: ({ data }) => page.shown.push(data.card),
+      onState: (state) => Object.assign(page, { state }),
+    });
+    await until('it is live', () => page.state === 'live');
+    const { loads } = page;
+    const [outcome] = await outcomes([publishForeign(topic)]);
+    await until('it has an effect', () => outcome !== 2 || page.shown[0] || page.loads > loads);
+    equal(page.shown.includes('foreign'), false);
+
+    await until('it is live again', () => page.state === 'live');
+    await until('it shows an edit as it comes', async () => {
+      if (page.state === 'live') await rig.edit(topic);
+      return page.shown[0];
+    });
+    equal(page.shown.includes('foreign'), false);
   });
-  await until('it is live', () => page.state === 'live');
-  const { loads } = page;
-  const [outcome] = await outcomes([publishForeign(topic)]);
-  await until('it has an effect', () => outcome !== 2 || page.shownAs[0] || page.loads > loads);
-  deepEqual(
-    page.shownAs.filter((state) => state === 'live'),
-    [],
-  );
-});
+}
 
 test('a board named `_lantern` does not keep the others from being claimed', async (t) => {
   const { url, pool } = await rig.addDatabase(t, 'reserved');

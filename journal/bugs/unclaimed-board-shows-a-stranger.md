@@ -1,4 +1,4 @@
-# A live page shows a stranger's event on a board that has no owner yet (open)
+# A live page shows a stranger's event on a board that has no owner yet
 
 It is what [the fix for foreign publishes](known-foreign-publish.md) left.
 
@@ -25,8 +25,6 @@ It is what [the fix for foreign publishes](known-foreign-publish.md) left.
 
 So only the replica can know in time, as in the last row of the first table.
 
-**Test,** marked: the first in `clients/test/outbox-claims.test.ts`. It plays the first case. No test plays a page in the second.
-
 ## A search for something smaller
 
 Two readers held that this is a bug, and no condition of the fault model. They are right, so it is a known issue again, and condition 5 no longer excuses it. These ideas were then weighed against the code. None was built or run.
@@ -39,7 +37,7 @@ Two readers held that this is a bug, and no condition of the fault model. They a
 | A page subscribes to the owner's record, which is stored as a topic is | Gateways would carry it with no new message. But it doubles a page's topics, against its token's limit. And an event stream of 0.7.0 is refused whole for a name that it does not know |
 | `subscribed` says only whether the topic has an owner | It leaves a gap. A claim stores no event, and the reset for a stranger's event follows later. A page that opens in between finds an owner, and replays that event |
 
-## The fix to build
+## The fix as it was designed
 
 It needs less than word of each change of owner. A topic loses its owner only by a reset or a new epoch, and after either a page subscribes again. So an answer that was true at `subscribed` stays safe.
 
@@ -48,4 +46,21 @@ It needs less than word of each change of owner. A topic loses its owner only by
 3. `follow` asks once a snapshot has a `generation`. If the answer is `null`, or above its snapshot's `seq` and its fence, it takes the path that it has for a board below its fence (`needsSnapshot`). It loads again for an event, and does not show it. With no answer, as from 0.7.0, it does as today.
 4. A gateway keeps the number with the topic's head. While that is `null`, it asks its replica again for each such `subscribe`, since a claim sends it nothing. Otherwise its pages would load for every edit of a board that has since been claimed.
 
-**Why not now.** It changes the leader's batches, the index's reads from disk, the gateways' messages, both transports, and the client's shared subscriptions. Step 1 changes the bytes of every claim, and so the simulated runs that have owners. Step 4 is a new request between processes, which must be safe beside 0.7.0. Under an hour was left for changes to the server, which is too little to build that and test it in a mixed cluster. The bug needs both a lost history and a second publisher whose token covers the boards.
+**Why it waited.** It changes the leader's batches, the index's reads from disk, the gateways' messages, both transports, and the client's shared subscriptions. Step 1 changes the bytes of every claim, and so the simulated runs that have owners. Step 4 is a new request between processes, which must be safe beside 0.7.0. Under an hour was left for changes to the server, which is too little to build that and test it in a mixed cluster. The bug needs both a lost history and a second publisher whose token covers the boards.
+
+## The fix as it was built
+
+Steps 2 and 3 are as designed. Steps 1 and 4 came out smaller.
+
+- The second record is written only if the claim found events and was no reset. So a new board costs no more bytes or memory than before.
+- A gateway needs no new message. Each record has a head as a topic does, so the gateway watches it, and a replica of 0.8.0 can serve that.
+- A wrong guess: one fixed digest for the second record would do. A gateway takes a new head ahead of the slices that wait, so it could have paired a new owner with that record's old head of 0. The digest therefore depends on the owner's number, and nobody asks for it before the claim.
+- One batch can free a topic, take a stranger's event and give it back. That now counts as a change of owner.
+- The client asks once. A number holds until a reset, so a storm of reconnecting pages asks for nothing.
+- A page that meets such an event sets a landmark, as for any topic that is ahead of its board. So it is `live` on its snapshot after about 15 s, even if no claim comes.
+
+**Cost.** Each load of a board fetches two more heads, one after the other. On a gateway that is one more round trip to its replica. A board that has no owner loads again for its next edit.
+
+**Left.** A replica of 0.8.0 gives no answer, and the page then trusts every event, as before. A claim that such a leader made counts from 0. A feed shows every topic under its prefix, whoever wrote it, and `useFeed` asks for no owner.
+
+**Tests.** `OwnersTest`, on replicas and a gateway, with two mutants. `heartbeat.test.ts` has the client's rules. `outbox-claims.test.ts` plays a real page on both transports, on a board with no owner. No test plays a page through the loss of a lane.

@@ -43,6 +43,11 @@ export function stateOf(
 export class Channel {
   /** An earlier epoch than the stream's, after which the topic is known to have had no event. */
   quietSince: string | undefined;
+  /**
+   * The topic's owner wrote each event after this one. It is `null` if no owner is known, and
+   * `undefined` if the replica is too old to say. A number holds until a reset, on any replica.
+   */
+  ownedAfter: number | null | undefined = null;
   lastEvent: LanternEvent | undefined;
   readonly #topic: string;
   readonly #host: Host;
@@ -52,6 +57,8 @@ export class Channel {
   #cursor: string | undefined;
   /** How many events back the unanswered request starts, in place of a cursor. */
   #last = 0;
+  /** The last request asked for `ownedAfter`. */
+  #asksOwner = false;
   #stream = { epoch: '', seq: 0, head: 0 };
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #aheadTimer: ReturnType<typeof setTimeout> | undefined;
@@ -74,12 +81,18 @@ export class Channel {
     return isBehind ? `${this.#topic} ${this.#cursor} ` : '';
   }
 
+  get #willLearnOwner(): boolean {
+    return this.#phase === 'asked' ? this.#asksOwner : this.#phase !== 'streaming';
+  }
+
   add(subscriber: Subscriber): void {
     this.#subscribers.add(subscriber);
     if (this.#phase === 'streaming') this.#place(subscriber);
-    if (this.#phase === 'idle') this.#ask();
     // No callback may come before `subscribe` has returned.
-    else queueMicrotask(() => this.settle());
+    if (this.#phase !== 'idle') queueMicrotask(() => this.settle());
+    if (subscriber.options.needsOwner && this.ownedAfter === null && !this.#willLearnOwner)
+      this.#leave();
+    if (this.#phase === 'idle') this.#ask();
   }
 
   remove(subscriber: Subscriber): void {
@@ -107,6 +120,8 @@ export class Channel {
           this.#distrust(`resumed from ${epoch}-${seq}`);
           return;
         }
+        if (this.#asksOwner) this.ownedAfter = frame.owned_after;
+        else if (epoch !== this.#stream.epoch) this.ownedAfter = null;
         this.#begin(epoch, seq, Math.max(seq, head));
         const isLive = this.#host.homeState(this.#topic) === 'live';
         const unknown = this.#suspects.splice(0).filter((one) => isLive && this.#isPastHead(one));
@@ -116,6 +131,7 @@ export class Channel {
       }
       case 'reset': {
         const missed = this.#atCursor();
+        this.ownedAfter = null;
         this.#begin(frame.epoch, frame.seq, frame.seq);
         this.#reset(missed, frame.seq, frame.reason, frame.wait_ms);
         this.settle();
@@ -210,6 +226,9 @@ export class Channel {
     const placed = candidates.filter(({ cursor }) => cursor !== undefined);
     this.#last = Math.max(...candidates.map(({ wantsLast }) => wantsLast));
     this.#cursor = this.#last ? undefined : placed.sort((a, b) => a.seq - b.seq)[0]?.cursor;
+    this.#asksOwner =
+      typeof this.ownedAfter !== 'number' &&
+      [...this.#subscribers].some(({ options }) => options.needsOwner);
     this.#phase = 'asked';
     this.#newerToken = this.#host.connection.noteToken();
     this.#host.connection.send({
@@ -217,6 +236,7 @@ export class Channel {
       topic: this.#topic,
       cursor: this.#cursor,
       last: this.#last || undefined,
+      owned_after: this.#asksOwner || undefined,
     });
   }
 

@@ -59,6 +59,8 @@ export interface FollowerHost {
   delayMs(topic: string): number | null;
   /** An earlier epoch, after which a topic that is being read is known to have had no event. */
   quietSince(topic: string): string | undefined;
+  /** See `Channel.ownedAfter`. */
+  ownedAfter(topic: string): number | null | undefined;
   /** A topic that is being read, with the last event that its stream has brought. */
   reading(topic: string): { readonly lastEvent: LanternEvent | undefined } | undefined;
   /** When any of the client's boards last saw a new epoch begin, on the steady clock. */
@@ -274,6 +276,7 @@ export class Follower {
       // A snapshot may hold events that are still in an outbox. A cursor for those would be reset,
       // so they are read and skipped.
       cursor: cursorAt(latest.seq <= fence ? latest.seq : Math.min(seq, latest.seq)),
+      needsOwner: Boolean(generation) && !needsSnapshot,
       onEvent: (event) => {
         if (event.seq > latest.seq) this.#latest = event;
         if (event.seq <= Math.max(seq, fence)) {
@@ -282,6 +285,10 @@ export class Follower {
         }
         if (mayLag) doubt(RECHECK_NEW_BOARD_AFTER_MS);
         else if (needsSnapshot) this.#startOver();
+        else if (generation && this.#mayBeOfStranger(event)) {
+          this.#markUnreached(event.seq > latest.seq ? event : latest, generation);
+          this.#startOver();
+        }
         delivery.push(event);
       },
       onCaughtUp: (position) =>
@@ -312,6 +319,12 @@ export class Follower {
       quiet: () => this.#looks.ifOld(this.#loadedAtMs),
       refused: this.#refused,
     });
+  }
+
+  /** Until a relay has claimed the topic, anyone may publish there, and only a snapshot can tell. */
+  #mayBeOfStranger({ seq }: Position): boolean {
+    const ownedAfter = this.#host.ownedAfter(this.#topic);
+    return ownedAfter === null || seq <= (ownedAfter ?? 0);
   }
 
   #noteEpoch(position: Position): void {

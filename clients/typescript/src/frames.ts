@@ -4,7 +4,7 @@ import type { Details } from './error.ts';
 export type Request =
   | { type: 'auth'; token: string }
   | { type: 'heartbeat'; seconds: number; seal?: string }
-  | { type: 'subscribe'; topic: string; cursor?: string; last?: number }
+  | { type: 'subscribe'; topic: string; cursor?: string; last?: number; owned_after?: true }
   | { type: 'watch'; topic: string; cursor?: string; every_ms: number; delta?: true }
   | { type: 'join'; topic: string; id: string; state: unknown }
   | { type: 'leave'; topic: string; id: string }
@@ -17,7 +17,7 @@ type Placed = { topic: string; epoch: string; seq: number; quiet_since?: string 
 
 /** What a replica says about one subscription. */
 export type TopicFrame =
-  | ({ type: 'subscribed'; head: number } & Placed)
+  | ({ type: 'subscribed'; head: number; owned_after?: number | null } & Placed)
   | EventFrame
   | ({ type: 'reset'; reason: ResetReason; wait_ms?: number } & Placed)
   | ErrorFrame;

@@ -7,7 +7,12 @@ import { type FeedOptions, FeedReader } from './feed.ts';
 import { Follower, type FollowerHost, type FollowOptions, HOST_OF, type Kept } from './follow.ts';
 import type { Frame, HomeState } from './frames.ts';
 import { type JoinOptions, type Membership, Rooms } from './presence.ts';
-import { type SubscribeOptions, Subscriber, type Subscription } from './subscription.ts';
+import {
+  type InnerOptions,
+  type SubscribeOptions,
+  Subscriber,
+  type Subscription,
+} from './subscription.ts';
 import { PACES, Watch, type Watcher, type WatchOptions } from './watch.ts';
 
 /** How fresh one home region's topics are. Losing the connection makes it `cut_off`. */
@@ -98,6 +103,7 @@ export class Lantern {
       subscribe: (topic, inner) => this.#read(topic, inner),
       delayMs: (topic) => this.#delayMs(homeOf(topic)),
       quietSince: (topic) => this.#channels.get(topic)?.quietSince,
+      ownedAfter: (topic) => this.#channels.get(topic)?.ownedAfter,
       reading: (topic) => this.#channels.get(topic),
       newEpochAtMs: Number.NEGATIVE_INFINITY,
       keep: (follower) => this.#followers.add(follower),
@@ -254,7 +260,7 @@ export class Lantern {
     }
   }
 
-  #read(topic: string, options: SubscribeOptions): Subscription {
+  #read(topic: string, options: InnerOptions): Subscription {
     const watch = this.#watches.get(topic);
     if (watch) {
       watch.moveTo(this.#secondClient().#watchHost);

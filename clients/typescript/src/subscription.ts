@@ -51,7 +51,13 @@ export interface Subscription {
   close(): void;
 }
 
-export type Subscribe = (topic: string, options: SubscribeOptions) => Subscription;
+/** What the client's own readers may ask for besides. */
+export interface InnerOptions extends SubscribeOptions {
+  /** The topic's channel is to learn its `ownedAfter`. */
+  needsOwner?: boolean;
+}
+
+export type Subscribe = (topic: string, options: InnerOptions) => Subscription;
 
 /** One subscription's cursor. It outlives sockets, and moves only by what the application got. */
 export class Subscriber {
@@ -59,7 +65,7 @@ export class Subscriber {
   caughtUp = false;
   #state: TopicState = 'connecting';
 
-  constructor(readonly options: SubscribeOptions) {
+  constructor(readonly options: InnerOptions) {
     this.cursor = options.cursor ?? undefined;
   }
 

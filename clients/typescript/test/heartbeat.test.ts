@@ -15,6 +15,7 @@ async function open(
   changes: object = {},
   head = 5,
   latest: object | null = {},
+  answer: object = {},
 ) {
   const { lantern, accepted, pass, idle, seen, handlers } = scene(t);
   const generation = { topic: BEATS, number: 0, run: 'a', beat: 10, ageMs: 0, ...changes };
@@ -35,10 +36,13 @@ async function open(
   await pass();
   const [asked, askedForBeats] = socket.requests();
   let last = askedForBeats?.last && latest ? 9 : 10;
-  socket.say(subscribed(Number(asked?.cursor?.slice(2)), head), {
-    ...subscribed(last, 10),
-    topic: BEATS,
-  });
+  socket.say(
+    { ...subscribed(Number(asked?.cursor?.slice(2)), head), ...answer },
+    {
+      ...subscribed(last, 10),
+      topic: BEATS,
+    },
+  );
   socket.say(live);
   const beat = (changes: object = {}) => {
     const data = { generation: generation.number, run: 'a', lag_ms: 0, late: [], ...changes };
@@ -242,4 +246,38 @@ test('a page that reconnects heeds a replayed heartbeat that calls its board lat
   next.say(subscribed(5), { ...subscribed(10, 11), topic: BEATS });
   next.say({ type: 'status', home: 'lisbon', state: 'live' }, { ...event(11), topic: BEATS, data });
   deepEqual([states.includes('live'), states.at(-1)], [false, 'lagging']);
+});
+
+for (const [owned_after, isShown] of [
+  [null, false],
+  [6, false],
+  [5, true],
+  [undefined, true],
+] as const) {
+  test(`event 6 is ${isShown ? '' : 'not '}shown if owned_after is ${owned_after}`, async (t) => {
+    const { socket, seen, page, asked } = await open(t, 5, {}, 5, {}, { owned_after });
+    deepEqual([asked, page.state], [{ ...subscribe('e-5'), owned_after: true }, 'live']);
+    socket.say(event(6));
+    deepEqual([seen.length, page.state], isShown ? [1, 'live'] : [0, 'catching_up']);
+  });
+}
+
+test('a board that knows its owner does not ask again when it reconnects', async (t) => {
+  const { socket, accepted, idle, seen } = await open(t, 5, {}, 5, {}, { owned_after: 0 });
+  await idle(socket, 1);
+  socket.hangUp(1012);
+  const next = await accepted();
+  deepEqual(next.requests()[0], subscribe('e-5'));
+  next.say(subscribed(5), event(6));
+  equal(seen.length, 1);
+});
+
+test('a second follower asks again while its board has no owner', async (t) => {
+  const { lantern, socket, idle, load } = await open(t, 5, {}, 5, {}, { owned_after: null });
+  lantern.follow(TOPIC, { load, onEvent() {} });
+  await idle(socket, 1);
+  deepEqual(socket.requests(), [
+    { type: 'unsubscribe', topic: TOPIC },
+    { ...subscribe('e-5'), owned_after: true },
+  ]);
 });

@@ -91,5 +91,7 @@ export function queryOf(readings: readonly Reading[]): string {
   const cursors = ordered.map(({ cursor = UNPLACED }) => encodeURIComponent(cursor || '?'));
   const paces = readings.flatMap(({ request }) => ('every_ms' in request ? request.every_ms : []));
   const pace = paces.length > 0 ? [`every_ms=${Math.min(...paces)}`] : [];
-  return [...names, readings[0]?.start || `cursor=${cursors}`, ...pace].join('&');
+  const owners = readings.some((one) => !one.isAnswered && 'owned_after' in one.request);
+  const start = readings[0]?.start || `cursor=${cursors}`;
+  return [...names, start, ...pace, ...(owners ? ['owned_after=1'] : [])].join('&');
 }

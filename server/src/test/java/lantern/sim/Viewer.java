@@ -244,7 +244,7 @@ public final class Viewer implements Outlet {
     framesThisTurn++;
     var judge = world.judge;
     switch (frame) {
-      case Frame.Subscribed(Topic topic, Cursor at, long head, Epoch quietSince) -> {
+      case Frame.Subscribed(Topic topic, Cursor at, long head, Epoch quietSince, _) -> {
         requireQuiet(topic, new Cursor(at.epoch(), head), quietSince);
         Judge.require(
             subscribed.add(topic) && at.seq() == seq(topic), "a subscription starts at its cursor");

@@ -5,6 +5,7 @@ import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
+import lantern.edge.delivery.Claim;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
 import lantern.edge.delivery.Session;
@@ -23,6 +24,8 @@ public final class Visitor implements Outlet {
 
   /** What that answer said. */
   public Epoch quietSince;
+
+  public Claim claim;
 
   /** What {@link #alsoAskTheStore} found. */
   public boolean hasExpiredInStore;
@@ -84,10 +87,11 @@ public final class Visitor implements Outlet {
   public void send(Frame frame) {
     if (answer != null) return;
     if (frame instanceof Frame.Subscribed subscribed) quietSince = subscribed.quietSince();
+    if (frame instanceof Frame.Subscribed subscribed) claim = subscribed.claim();
     if (frame instanceof Frame.Reset reset) quietSince = reset.quietSince();
     answer =
         switch (frame) {
-          case Frame.Subscribed(_, var at, long head, _) ->
+          case Frame.Subscribed(_, var at, long head, _, _) ->
               new Answer("SUBSCRIBED", new Cursor(at.epoch(), head));
           case Frame.Reset(_, var at, var reason, _) -> new Answer(reason.name(), at);
           case Frame.Failure failure -> new Answer(failure.code().name(), null);

@@ -55,10 +55,10 @@ public final class Topic {
     this.digestLow = isPart ? (low & ~PART_BITS) | ((long) partNumber << Integer.SIZE) : low;
   }
 
-  private Topic(Topic owned) {
+  private Topic(Topic owned, long digestHigh) {
     this.name = owned.name;
     this.home = owned.home;
-    this.digestHigh = ~owned.digestHigh;
+    this.digestHigh = digestHigh;
     this.digestLow = owned.digestLow;
     this.isPart = false;
   }
@@ -68,7 +68,17 @@ public final class Topic {
    * the same lane, and no name leads to it.
    */
   public Topic ownerRecord() {
-    return new Topic(this);
+    return new Topic(this, ~digestHigh);
+  }
+
+  /**
+   * Likewise stands for one claim of this topic. Its number is that of the last event which the
+   * topic had then. It is written once, with the claim, and not if there was none.
+   *
+   * @param ownerSeq what that claim made the number of the {@link #ownerRecord}
+   */
+  public Topic claimRecord(long ownerSeq) {
+    return new Topic(this, ~digestHigh + ownerSeq);
   }
 
   /** Empty if the name breaks {@link #RULE}. The home need not exist. */

@@ -23,6 +23,11 @@ public record Writer(int digest) {
     return new Writer(digest == NONE.digest || digest == ANYONE.digest ? ~digest : digest);
   }
 
+  /** The owner that this number of a {@link Topic#ownerRecord} names. */
+  public static Writer recordedAs(long ownerSeq) {
+    return new Writer((int) ownerSeq);
+  }
+
   public boolean isNone() {
     return digest == NONE.digest;
   }

@@ -1,7 +1,6 @@
 package lantern.edge.delivery;
 
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
@@ -92,11 +91,6 @@ final class ClientRequests {
         };
     awaitsHead = !feeds.fetch(user, topic, fetched);
     return awaitsHead;
-  }
-
-  void forEachSubscribe(Consumer<Topic> action) {
-    if (queue == null) return;
-    for (var request : queue) if (request instanceof Subscribe it) action.accept(it.topic);
   }
 
   Stream<Subscribe> subscribes() {

@@ -48,6 +48,9 @@ public sealed interface Start {
     }
   }
 
+  /** A subscription whose answer is to give the topic's {@link Claim}. */
+  record WithClaim(Start from) implements Start {}
+
   /** A request with some other mistake than its cursor. */
   record Mistaken(String advice) implements Start {}
 
@@ -55,6 +58,7 @@ public sealed interface Start {
   default boolean hasCursor() {
     return this instanceof After
         || this instanceof Given
+        || (this instanceof WithClaim(Start from) && from.hasCursor())
         || (this instanceof Newest(Start held, _, _, _) && held.hasCursor());
   }
 
@@ -67,6 +71,7 @@ public sealed interface Start {
       case After(Cursor cursor) -> cursor;
       case Given(Cursor cursor) -> cursor.renamedFor(topic);
       case Last(int count) -> new Cursor(head.epoch(), Math.max(0, head.seq() - count));
+      case WithClaim(Start from) -> from.on(topic, head);
       case Newest(Start held, _, _, _) when held.hasCursor() -> held.on(topic, head);
       case Newest _ -> new Cursor(head.epoch(), ValueWatch.NOTHING_HELD);
       case Malformed _, Mistaken _ -> throw new IllegalStateException("a mistake is refused first");
@@ -80,6 +85,13 @@ public sealed interface Start {
       return new Mistaken("last is a whole number of events, up to 1000");
     }
     return this instanceof Latest ? new Last(Integer.parseInt(count)) : this;
+  }
+
+  /** With a client's {@code owned_after}. */
+  default Start withClaim(boolean isAsked) {
+    return !isAsked || this instanceof Malformed || this instanceof Mistaken
+        ? this
+        : new WithClaim(this);
   }
 
   /** A watch by a client that holds this cursor. */

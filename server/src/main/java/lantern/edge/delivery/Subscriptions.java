@@ -107,8 +107,14 @@ final class Subscriptions {
     return nextRequest() != null;
   }
 
-  void fetchHead(Topic topic) {
-    if (permitted.test(topic)) delivery.feeds.fetch(session.userName(), topic, () -> {});
+  void fetchHeads(ClientRequests.Subscribe request) {
+    if (!permitted.test(request.topic())) return;
+    fetch(request.topic());
+    awaitsClaim(request, record -> !fetch(record));
+  }
+
+  private boolean fetch(Topic topic) {
+    return delivery.feeds.fetch(session.userName(), topic, () -> {});
   }
 
   void answerRequests(long nowNanos) {
@@ -136,16 +142,26 @@ final class Subscriptions {
     boolean mustWait =
         switch (first) {
           case null -> false;
-          case ClientRequests.Subscribe(Topic topic, _, _) -> lacksHead(topic) || owesAnswer(topic);
+          case ClientRequests.Subscribe it -> lacksHeads(it) || owesAnswer(it.topic());
           case ClientRequests.Unsubscribe(Topic topic) -> owesAnswer(topic);
           case ClientRequests.Say _ -> false;
         };
     return mustWait ? null : first;
   }
 
-  private boolean lacksHead(Topic topic) {
-    return permitted.test(topic)
-        && requests.awaitsHead(session.userName(), topic, delivery.feeds, session::askForTurn);
+  private boolean lacksHeads(ClientRequests.Subscribe request) {
+    return permitted.test(request.topic())
+        && (awaitsHead(request.topic()) || awaitsClaim(request, this::awaitsHead));
+  }
+
+  private boolean awaitsHead(Topic topic) {
+    return requests.awaitsHead(session.userName(), topic, delivery.feeds, session::askForTurn);
+  }
+
+  private boolean awaitsClaim(ClientRequests.Subscribe request, Predicate<Topic> isAwaited) {
+    return request.start() instanceof Start.WithClaim
+        && !request.topic().isPart()
+        && Claim.awaitsRecord(request.topic(), delivery.topics, isAwaited);
   }
 
   /**

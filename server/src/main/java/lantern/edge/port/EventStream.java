@@ -87,6 +87,7 @@ final class EventStream extends Subscriber {
   // As the URL has them.
   private String last = "0";
   private String everyMillis = "0";
+  private boolean asksClaims;
 
   /** Each topic's cursor, as the id has it. */
   private byte[][] cursors = {};
@@ -197,7 +198,7 @@ final class EventStream extends Subscriber {
   private Start startOf(int index, Start from) {
     if (index >= subscribed) return from.watchedEvery(everyMillis, false);
     boolean hasNoneYet = from instanceof Start.Unplaced && !last.equals("0");
-    return (hasNoneYet ? new Start.Latest() : from).orLast(last);
+    return (hasNoneYet ? new Start.Latest() : from).orLast(last).withClaim(asksClaims);
   }
 
   @Override
@@ -357,6 +358,7 @@ final class EventStream extends Subscriber {
     named.addAll(query.topics("watch", shard.names));
     last = query.single("last").orElse(last);
     everyMillis = query.single("every_ms").orElse(everyMillis);
+    asksClaims = query.isOn("owned_after");
     var anew = new Start.Latest();
     for (Start tried : List.of(anew.orLast(last), anew.watchedEvery(everyMillis, false))) {
       if (tried instanceof Start.Mistaken(String advice)) throw Refusal.badRequest(advice);

@@ -133,7 +133,7 @@ final class Numbering {
         (topic, series) -> {
           for (var event : series.events)
             events.add(Labeller.labelled(event, requireNonNull(series.parts)));
-          if (series.ownership != null) series.ownership.change(topic).ifPresent(events::add);
+          if (series.ownership != null) events.addAll(series.ownership.records(topic));
           if (registrar.keeps(topic)) events.addAll(registrar.recordsOf(series.events));
         });
     events.addAll(numbering.labeller.switches());
@@ -187,7 +187,7 @@ final class Numbering {
     int newKeys = 0;
     int keptBytes = 0;
     Outcome failure = limits.throttle.refusal(topic).orElse(null);
-    boolean isClaim = before.stored() == 0 && !first.draft.writer().isNone();
+    boolean isClaim = before.owner().isNone() && !first.draft.writer().isNone();
     if ((head == 0 || isClaim) && !limits.topics.admits(topic)) failure = Refused.TOO_MANY_TOPICS;
     for (var slot = first; slot != null; slot = slot.next) {
       var draft = slot.draft;
@@ -200,7 +200,7 @@ final class Numbering {
         if (failure == null && draft.seq().orElse(seq) != seq) failure = new Outcome.WrongSeq(head);
         events.add(new Numbered(topic, seq, slot.key, draft.data(), draft.keepSeconds()));
         keptBytes = draft.keptBytes();
-        ownership = ownership.after(draft);
+        ownership = ownership.after(draft, seq);
         newBytes += draft.sizeBytes();
         moreBodyBytes += framingBytes + draft.data().length;
         if (slot.key != null && keysInBatch.put(slot.key, seq) == null) newKeys++;
@@ -218,9 +218,13 @@ final class Numbering {
             : keptBytes - (earlierEvents > 0 ? series.keptBytes : index.keptBytes(topic));
     if (failure == null && moreKeptBytes > 0 && !limits.keptBytes.admits(topic))
       failure = Refused.TOO_MANY_KEPT_VALUES;
-    if (failure instanceof Outcome.WrongSeq) ownership = before.afterWrongSeq(first.draft);
+    if (failure instanceof Outcome.WrongSeq) ownership = before.afterWrongSeq(first.draft, head);
     else if (failure != null) ownership = before;
     if (isClaim && !ownership.equals(before)) limits.topics.charge(topic, Ownership.HEADS);
+    if (ownership.claimedAfterSeq() > before.claimedAfterSeq()) {
+      limits.topics.charge(topic, Ownership.HEADS);
+      bodyBytes += FRAMING_BYTES;
+    }
     series.ownership = ownership;
     if (failure == null) {
       bodyBytes += moreBodyBytes;

@@ -107,7 +107,7 @@ class RandomReadersTest {
           assertEquals(Long.toString(cursor.seq() + 1), new String(event.data(), UTF_8));
           cursors.put(event.topic(), new Cursor(cursor.epoch(), event.seq()));
         }
-        case Frame.Subscribed(Topic topic, Cursor at, _, _) -> {
+        case Frame.Subscribed(Topic topic, Cursor at, _, _, _) -> {
           assertEquals(true, asked.get(topic).poll());
           assertEquals(null, cursors.put(topic, at));
         }

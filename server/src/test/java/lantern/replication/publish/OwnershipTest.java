@@ -20,10 +20,18 @@ class OwnershipTest {
   /** Logs hold these, so they may never change. */
   @Test
   void theStoredFormIsFixed() {
-    var change = Ownership.ofStored(0).after(resetBy(Writer.named("abc"))).change(topic);
-    assertEquals(0x1_ba78_16bfL, change.orElseThrow().seq());
-    assertEquals(~topic.digestHigh(), change.orElseThrow().topic().digestHigh());
-    assertEquals(topic.digestLow(), change.orElseThrow().topic().digestLow());
+    var change = Ownership.ofStored(0).after(resetBy(Writer.named("abc")), 1).records(topic);
+    assertEquals(0x1_ba78_16bfL, change.getFirst().seq());
+    assertEquals(~topic.digestHigh(), change.getFirst().topic().digestHigh());
+    assertEquals(topic.digestLow(), change.getFirst().topic().digestLow());
+  }
+
+  @Test
+  void soIsThatOfAClaim() {
+    var claim = Ownership.ofStored(0).afterWrongSeq(resetBy(Writer.named("abc")), 7).records(topic);
+    assertEquals(7, claim.getLast().seq());
+    assertEquals(~topic.digestHigh() + 0x1_ba78_16bfL, claim.getLast().topic().digestHigh());
+    assertEquals(topic.digestLow(), claim.getLast().topic().digestLow());
   }
 
   @Test
@@ -31,7 +39,7 @@ class OwnershipTest {
     var last = new Writer(-1);
     var before = Ownership.ofStored(((1L << 30) - 2) << 32);
     assertTrue(before.admits(resetBy(last)));
-    long stored = before.after(resetBy(last)).change(topic).orElseThrow().seq();
+    long stored = before.after(resetBy(last), 1).records(topic).getFirst().seq();
 
     assertEquals((1L << 62) - 1, stored);
     assertTrue(Ownership.ofStored(stored).admits(resetBy(last)));

@@ -1,5 +1,6 @@
 package lantern.sim.publish;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,8 +16,11 @@ import lantern.base.admission.Outcome.Stored;
 import lantern.base.admission.Outcome.WrongSeq;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Writer;
+import lantern.edge.delivery.Claim;
+import lantern.edge.delivery.Start;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
+import lantern.sim.Visitor;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -83,6 +87,42 @@ class OwnersTest {
   }
 
   @Test
+  void aSubscriberIsToldWhichEventsCameBeforeTheOwner() {
+    var gateway = world.addGateway(home.getFirst().region);
+    world.runUntil("it is ready", () -> gateway.running() != null && gateway.running().isReady());
+    store(event(Writer.NONE), event(Writer.NONE));
+    assertOwnedAfter(OptionalLong.empty());
+
+    assertEquals(new WrongSeq(2), publish(misnumbered(OUTBOX)));
+    assertOwnedAfter(OptionalLong.of(2));
+    store(event(OUTBOX));
+    assertOwnedAfter(OptionalLong.of(2));
+
+    store(reset(Writer.ANYONE));
+    assertOwnedAfter(OptionalLong.empty());
+    store(event(Writer.NONE), event(OUTBOX));
+    assertOwnedAfter(OptionalLong.of(5));
+  }
+
+  @Test
+  void evenIfOneBatchFreesTheTopicAndGivesItBack() {
+    store(event(OUTBOX));
+    assertOwnedAfter(OptionalLong.of(0));
+
+    store(reset(Writer.ANYONE), event(Writer.NONE), event(OUTBOX));
+    assertOwnedAfter(OptionalLong.of(3));
+  }
+
+  private void assertOwnedAfter(OptionalLong seq) {
+    world.runFor(ofMillis(900));
+    for (var host : world.hosts()) {
+      var visitor = new Visitor(host).ask(topic, new Start.Latest().withClaim(true));
+      visitor.awaitAnswer();
+      assertEquals(new Claim(seq), visitor.claim, host.toString());
+    }
+  }
+
+  @Test
   void aRequestThatIsRefusedTakesNothingOver() {
     store(event(OUTBOX));
     assertEquals(new Owned(1), publish(reset(RIVAL), event(OUTBOX)));
@@ -112,5 +152,6 @@ class OwnersTest {
 
     assertEquals(new Owned(1), publish(event(Writer.NONE)));
     assertEquals(2, store(event(OUTBOX)));
+    assertOwnedAfter(OptionalLong.of(0));
   }
 }

@@ -43,6 +43,7 @@ public sealed interface ClientFrame {
     String last = "0";
     String everyMillis = "0";
     boolean takesDeltas = false;
+    boolean asksClaim = false;
     Start start = new Start.Latest();
     for (String name; (name = json.nextMember()) != null; ) {
       switch (name) {
@@ -60,13 +61,15 @@ public sealed interface ClientFrame {
         case "last" -> last = json.takeNull() ? "0" : new String(json.value(), UTF_8);
         case "every_ms" -> everyMillis = json.takeNull() ? "0" : new String(json.value(), UTF_8);
         case "delta" -> takesDeltas = !json.takeNull() && json.bool("delta");
+        case "owned_after" -> asksClaim = !json.takeNull() && json.bool("owned_after");
         default -> json.skipValue();
       }
     }
     json.expectEnd();
     return switch (required(type, "type")) {
       case "auth" -> new Auth(required(token, "token"));
-      case "subscribe" -> new Subscribe(required(topic, "topic"), start.orLast(last));
+      case "subscribe" ->
+          new Subscribe(required(topic, "topic"), start.orLast(last).withClaim(asksClaim));
       case "watch" ->
           new Subscribe(required(topic, "topic"), start.watchedEvery(everyMillis, takesDeltas));
       case "unsubscribe" -> new Unsubscribe(required(topic, "topic"));

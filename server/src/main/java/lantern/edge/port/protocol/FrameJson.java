@@ -45,8 +45,11 @@ public record FrameJson(byte[] opening, long number, byte[] dataName, byte[] dat
     return switch (frame) {
       case Frame.Published published ->
           new FrameJson(published.opening(FrameJson::opening), published.seq(), published.data());
-      case Frame.Subscribed(Topic topic, Cursor at, long head, Epoch quietSince) ->
-          noting(quietSince, topic, positioned("subscribed", topic, at).member("head", head));
+      case Frame.Subscribed(Topic topic, Cursor at, long head, Epoch quietSince, var claim) -> {
+        var json = positioned("subscribed", topic, at).member("head", head);
+        if (claim != null) json.member("owned_after", claim.afterSeq());
+        yield noting(quietSince, topic, json);
+      }
       case Frame.Reset(Topic topic, Cursor at, Frame.Reason reason, Epoch quietSince) ->
           noting(quietSince, topic, positioned("reset", topic, at).member("reason", reason));
       case Frame.Watching(Topic topic, Cursor head) ->
