@@ -37,6 +37,9 @@ final class Lines {
   /** The way into the live line while writes are dear. */
   final Linger linger = new Linger();
 
+  /** The way into the live line for those with no event. */
+  final StatusLine statuses = new StatusLine();
+
   private final Counts counts;
   private final Runnable wake;
   private final ArrayDeque<Session> live = new ArrayDeque<>();
@@ -81,6 +84,16 @@ final class Lines {
   void hurry(Session session) {
     if (!session.isInUrgentLine) urgent.addLast(session);
     session.isInUrgentLine = true;
+  }
+
+  /** While events wait, only a small share joins them, and those that can wait no longer. */
+  void admitStatuses(int sessions, long nowNanos) {
+    int room = live.isEmpty() ? LIVE_TURNS : OTHER_TURNS_WHEN_BUSY;
+    while (room > 0 ? statuses.hasDue(sessions, nowNanos) : statuses.hasOverdue(nowNanos)) {
+      if (!(statuses.take() instanceof Session session)) continue;
+      room--;
+      session.askForTurn();
+    }
   }
 
   /** Gives a bounded number of turns. Returns how many were on offer to those catching up. */

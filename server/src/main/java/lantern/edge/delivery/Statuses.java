@@ -27,6 +27,14 @@ final class Statuses {
     void tell(Frame.Status status, boolean isRepeat);
   }
 
+  /** What a connection has yet to be told. */
+  enum News {
+    NONE,
+    /** Only that some home is live again. */
+    GOOD,
+    PRESSING
+  }
+
   private static final class Told {
     final HomeStanding home;
     int subscriptions;
@@ -68,18 +76,22 @@ final class Statuses {
   }
 
   /**
-   * Whether a connection with no backlog of its own has something to be told.
+   * That of a connection with no backlog of its own.
    *
    * @param stateChanges see {@link TopicFeeds#stateChanges}
    */
-  boolean hasNews(long stateChanges, long nowNanos) {
-    if (agreedAtChange != stateChanges) {
-      for (Told told : homes) {
-        if (told.state != told.home.state()) return true;
-      }
-      agreedAtChange = stateChanges;
+  News news(long stateChanges, long nowNanos) {
+    if (isRepeatDue(false, nowNanos)) return News.PRESSING;
+    if (agreedAtChange == stateChanges) return News.NONE;
+    News news = News.NONE;
+    for (Told told : homes) {
+      if (told.state == told.home.state()) continue;
+      if (told.state != Frame.State.LAGGING || told.home.state() != Frame.State.LIVE)
+        return News.PRESSING;
+      news = News.GOOD;
     }
-    return isRepeatDue(false, nowNanos);
+    if (news == News.NONE) agreedAtChange = stateChanges;
+    return news;
   }
 
   /**
