@@ -7,6 +7,7 @@ import lantern.replication.health.ProcessorUse;
 public final class CountedUse implements ProcessorUse {
   long turnsNanos;
   long otherThreadsNanos;
+  long stolenNanos;
   LongSupplier portNanos = () -> 0;
 
   @Override
@@ -27,5 +28,10 @@ public final class CountedUse implements ProcessorUse {
   @Override
   public long queuedNanos() {
     return 0;
+  }
+
+  @Override
+  public long stolenNanos() {
+    return stolenNanos;
   }
 }

@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /**
@@ -10,6 +11,7 @@ import java.util.function.LongSupplier;
  */
 public final class SlowHost {
   private static final int OFF_FOR_EACH_ON = 3;
+  private static final long STEP_NANOS = Duration.ofMillis(10).toNanos();
 
   private final Machine machine;
   private final LongSupplier waitNanos;
@@ -36,6 +38,31 @@ public final class SlowHost {
   /** The same waits, but the other work is the process's own: its duties, or its compiler. */
   public static Runnable busy(Machine machine, LongSupplier waitNanos) {
     return new SlowHost(machine, waitNanos, true).begin();
+  }
+
+  /**
+   * A hypervisor takes this share of the host's time, all from processors that the process is not
+   * on. So only the kernel's count shows it.
+   */
+  public static Runnable steal(Machine machine, double share) {
+    return each(machine, () -> machine.use.stolenNanos += (long) (share * STEP_NANOS));
+  }
+
+  /** The process's other threads use this share of its processor, and delay nothing. */
+  public static Runnable occupy(Machine machine, double share) {
+    return each(machine, () -> machine.use.otherThreadsNanos += (long) (share * STEP_NANOS));
+  }
+
+  private static Runnable each(Machine machine, Runnable step) {
+    var isOver = new AtomicBoolean();
+    repeat(machine, step, isOver);
+    return () -> isOver.set(true);
+  }
+
+  private static void repeat(Machine machine, Runnable step, AtomicBoolean isOver) {
+    if (isOver.get()) return;
+    step.run();
+    machine.world.time.after(STEP_NANOS, () -> repeat(machine, step, isOver));
   }
 
   private Runnable begin() {

@@ -8,6 +8,6 @@ public enum Attention {
   /** One of the two leads or pulls for the other, so it needs the fast beat. */
   WATCHING,
 
-  /** Duties may be about to move, so it also needs fresh statuses. Release 0.5.0 is always so. */
+  /** Duties may be about to move, so it also needs fresh statuses. */
   ALERT
 }

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import lantern.base.admission.Dismissals;
+import lantern.base.cluster.Column;
 import lantern.base.cluster.Layout;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -126,7 +127,13 @@ public final class Health implements Endpoint {
     tempo = new Tempo(topology, topology.regionOf(self));
     judge = new HostJudge(nowNanos);
     shedding = new Shedding(nowNanos);
-    placement = new Placement(self, neighbours, chokes, nowNanos);
+    placement =
+        new Placement(
+            self,
+            neighbours,
+            chokes,
+            () -> topology.columns(region).size() == Column.MAX_COUNT,
+            nowNanos);
     usual = neighbours.usual();
     tickAtNanos = nowNanos;
     beatAtNanos = nowNanos;
@@ -241,7 +248,7 @@ public final class Health implements Endpoint {
 
   /** The share of the time, lately, for which its host has kept it from a processor. */
   public double withheldShare() {
-    return processors.allotment().withheldNanos() / 1e9;
+    return processors.allotment().lostNanos() / 1e9;
   }
 
   /** The share of the time, lately, for which the core thread has been ready and has not run. */
@@ -380,6 +387,7 @@ public final class Health implements Endpoint {
     if (isBeat) {
       processors.measure(nowNanos);
       tempo.noteSpent(processors.spentShare());
+      placement.setShort(processors.isShort());
     }
     if (isBeat || !vitals.isCalm()) judge(nowNanos);
     for (var id : neighbours.ids()) speak(id, isBeat, nowNanos);
@@ -399,7 +407,7 @@ public final class Health implements Endpoint {
     int prompt = 0;
     int overdue = 0;
     for (var id : neighbours.ids()) {
-      if (neighbours.lanesLed(id).orElse(0) > 0 && neighbours.isHeard(id)) watch(id, nowNanos);
+      if (neighbours.lanesLed(id) > 0 && neighbours.isHeard(id)) watch(id, nowNanos);
       long silenceNanos = unexcusedNanos(id, nowNanos);
       boolean isLate =
           silenceNanos > LATE_NANOS + pauses.pauseNanos(nowNanos) && neighbours.isHeard(id);
@@ -478,7 +486,7 @@ public final class Health implements Endpoint {
           System.Logger.Level.WARNING,
           "sick: {0}. Its host withholds {1}% of its time. Here: {2}. Usual: {3}",
           cause.advice(),
-          own.withheldNanos() / MILLISECONDS.toNanos(10),
+          own.allotment().lostNanos() / MILLISECONDS.toNanos(10),
           own.waits(),
           usual.median());
     }

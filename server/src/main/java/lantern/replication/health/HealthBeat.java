@@ -3,10 +3,8 @@ package lantern.replication.health;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Objects;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica tells its neighbours of its health.
@@ -14,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param isBusy its turns come late, so its silence proves less
  * @param duties how many lanes it leads or pulls
  * @param diskStillNanos its disk has had work and ended none of it for no longer than this
- * @param load null from release 0.5.0, which does not say
  * @param lobbyNanos how long its client port will take to start the sockets that wait there
  */
 record HealthBeat(
@@ -23,12 +20,19 @@ record HealthBeat(
     int duties,
     Waits waits,
     long diskStillNanos,
-    @Nullable Load load,
+    Load load,
     Allotment allotment,
     long lobbyNanos) {
   static final HealthBeat UNHEARD =
       new HealthBeat(
-          false, State.AWAY, 0, Waits.NONE, Waits.UNKNOWN, null, Allotment.UNTOLD, Waits.UNKNOWN);
+          false,
+          State.AWAY,
+          0,
+          Waits.NONE,
+          Waits.UNKNOWN,
+          new Load(0, 0),
+          Allotment.UNTOLD,
+          Waits.UNKNOWN);
 
   // Each heartbeat is a packet to every neighbour, so only a large change is told at once.
   private static final Waits.Tolerance LARGE =
@@ -76,25 +80,29 @@ record HealthBeat(
     in.count();
     var waits = Waits.read(in);
     long diskStillNanos = Waits.readFigure(in);
-    var load =
-        in.hasMore() ? new Load(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE)) : null;
-    var attention = in.hasMore() ? in.choice(Attention.values()) : Attention.ALERT;
-    var allotment = in.hasMore() ? Allotment.read(in) : Allotment.UNTOLD;
+    var load = new Load(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE));
+    var attention = in.choice(Attention.values());
+    long withheldNanos = readIfTold(in);
+    int arrivals = in.hasMore() ? in.below(Integer.MAX_VALUE) : Allotment.MOST_ARRIVALS;
     boolean isDistrusted = in.hasMore() && in.flag();
-    long lobbyNanos = in.hasMore() ? Waits.readFigure(in) : Waits.UNKNOWN;
+    long lobbyNanos = readIfTold(in);
+    var allotment = new Allotment(withheldNanos, readIfTold(in), arrivals);
     return new Addressed(
         new HealthBeat(isBusy, state, duties, waits, diskStillNanos, load, allotment, lobbyNanos),
         attention,
         isDistrusted);
   }
 
+  private static long readIfTold(WireReader in) {
+    return in.hasMore() ? Waits.readFigure(in) : Waits.UNKNOWN;
+  }
+
   byte[] encode(Attention attention, boolean isDistrusted) {
     var out = new WireWriter().flag(isBusy).number(0).choice(state).number(duties);
     waits.write(out.number(0));
-    out.number(diskStillNanos);
-    if (load == null) return out.toBytes();
-    allotment.write(out.number(load.lanesLed).number(load.viewers).choice(attention));
-    return out.flag(isDistrusted).number(lobbyNanos).toBytes();
+    out.number(diskStillNanos).number(load.lanesLed).number(load.viewers).choice(attention);
+    out.number(allotment.withheldNanos()).number(allotment.arrivalsPerSecond());
+    return out.flag(isDistrusted).number(lobbyNanos).number(allotment.stolenNanos()).toBytes();
   }
 
   /**
@@ -104,7 +112,7 @@ record HealthBeat(
     return isBusy != told.isBusy
         || state != told.state
         || duties != told.duties
-        || !Objects.equals(load, told.load)
+        || !load.equals(told.load)
         || !allotment.isNear(told.allotment, isSmallDue ? SMALL : LARGE)
         || diskStillNanos != told.diskStillNanos
         || Math.abs(lobbyNanos - told.lobbyNanos)

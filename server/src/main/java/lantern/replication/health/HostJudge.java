@@ -31,14 +31,13 @@ final class HostJudge {
   /**
    * What this host has measured of itself.
    *
-   * @param withheldNanos see {@link Allotment}
    * @param gainsOn the homes of which it is clearing some lane's backlog
    * @param workersStillNanos how long the core thread has run since it gave them a task that still
    *     waits
    */
   record OwnFigures(
       Waits waits,
-      long withheldNanos,
+      Allotment allotment,
       Set<String> gainsOn,
       boolean isDiskHung,
       long workersStillNanos) {}

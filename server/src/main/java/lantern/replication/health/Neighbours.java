@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -108,19 +107,17 @@ final class Neighbours {
     return said.getOrDefault(id, HealthBeat.UNHEARD).duties();
   }
 
-  OptionalInt lanesLed(ReplicaId id) {
-    var load = said.getOrDefault(id, HealthBeat.UNHEARD).load();
-    return load == null ? OptionalInt.empty() : OptionalInt.of(load.lanesLed());
+  int lanesLed(ReplicaId id) {
+    return said.getOrDefault(id, HealthBeat.UNHEARD).load().lanesLed();
   }
 
-  /** Over the whole region. Empty unless every neighbour is heard and well, and has said. */
+  /** Over the whole region. Empty unless every neighbour is heard and well. */
   OptionalLong meanViewers(long ownViewers) {
     long sum = ownViewers;
     for (var id : ids) {
       var beat = heard.getOrDefault(id, HealthBeat.UNHEARD);
-      var load = beat.load();
-      if (beat.state() != State.WELL || load == null) return OptionalLong.empty();
-      sum += load.viewers();
+      if (beat.state() != State.WELL) return OptionalLong.empty();
+      sum += beat.load().viewers();
     }
     return OptionalLong.of(sum / (ids.size() + 1));
   }
@@ -157,8 +154,8 @@ final class Neighbours {
     return heard.getOrDefault(id, HealthBeat.UNHEARD).diskStillNanos();
   }
 
-  long withheldNanos(ReplicaId id) {
-    return said.getOrDefault(id, HealthBeat.UNHEARD).allotment().withheldNanos();
+  Allotment allotment(ReplicaId id) {
+    return said.getOrDefault(id, HealthBeat.UNHEARD).allotment();
   }
 
   /** How many viewers it may send in each second, beside all who may be sending some. */

@@ -6,13 +6,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where duties belong. A host that {@link HostJudge} finds sick holds none, and no host pulls more
  * than its {@link PullCapacity}. Among the rest, a lane moves only if that evens the leads, or else
  * the duties, so moves come to an end. Consensus and the relay carry the moves out.
+ *
+ * <p>The largest regions have about one duty for each replica, so their leaders need not pull.
+ * There duties go by <b>burden</b>, which is counted in pulls.
  */
 public final class Placement {
   /** A replica that comes and goes must not take a lead with it each time. */
@@ -26,20 +32,34 @@ public final class Placement {
 
   private static final Limit QUICK = new Limit(1, MILLISECONDS.toNanos(1));
 
+  private static final int LEAD_BURDEN = 3;
+  private static final int SHORTAGE_BURDEN = 2;
+  private static final int MOST_RELUCTANCE = 3;
+
   private final ReplicaId self;
   private final Neighbours neighbours;
   private final Chokes chokes;
+  private final BooleanSupplier goesByBurden;
   private final PullCapacity pullCapacity = new PullCapacity();
   private int lanesLed;
   private int lanesPulled;
+  private boolean isShort;
+  private @Nullable LaneId taking;
+  private long takingUntilNanos;
   private long changedAtNanos;
   private long notedChanges;
   private long ownChanges;
 
-  Placement(ReplicaId self, Neighbours neighbours, Chokes chokes, long nowNanos) {
+  Placement(
+      ReplicaId self,
+      Neighbours neighbours,
+      Chokes chokes,
+      BooleanSupplier goesByBurden,
+      long nowNanos) {
     this.self = self;
     this.neighbours = neighbours;
     this.chokes = chokes;
+    this.goesByBurden = goesByBurden;
     this.changedAtNanos = nowNanos;
   }
 
@@ -47,14 +67,31 @@ public final class Placement {
     return pullCapacity;
   }
 
-  /** How many lanes a neighbour leads or pulls. */
-  public int duties(ReplicaId neighbour) {
-    return neighbours.duties(neighbour);
+  /**
+   * Whether this replica should take a lane from its fit puller, to even their loads. One that is
+   * idle outranks every burdened puller at once, so it is given one lane at a time.
+   */
+  public boolean mayTake(LaneId lane, ReplicaId puller, long nowNanos) {
+    if (!goesByBurden.getAsBoolean()) return neighbours.duties(puller) > duties() + 1;
+    if (burden(puller) <= burden() + 1) return false;
+    if (taking != null && !taking.equals(lane) && nowNanos < takingUntilNanos) return false;
+    taking = lane;
+    takingUntilNanos = nowNanos + BETWEEN_LANES_NANOS;
+    return true;
   }
 
-  /** Whether the two would be more evenly loaded if this replica took a lane from that one. */
-  public boolean evensLoadToTake(ReplicaId neighbour) {
-    return duties(neighbour) > duties() + 1;
+  /**
+   * How far back in line its other burdens put this replica, as a lane's puller. One other pull
+   * does not count, or an idle replica would be the standby of all lanes.
+   */
+  public int reluctance(boolean pullsIt) {
+    if (!goesByBurden.getAsBoolean()) return 0;
+    return Math.clamp(burden() - (pullsIt ? 1 : 0) - 1, 0, MOST_RELUCTANCE);
+  }
+
+  /** Added to the count of lanes that it sends, by which leaders choose their forwarders. */
+  public int forwardingHandicap() {
+    return goesByBurden.getAsBoolean() ? Math.min(1, lanesLed) + (isShort ? 1 : 0) : 0;
   }
 
   /**
@@ -66,7 +103,8 @@ public final class Placement {
     return able.stream()
         .min(
             Comparator.comparing(this::mayBeStarved)
-                .thenComparing(id -> chokes.isPassedOver(id, nowNanos) || !isQuick(id)));
+                .thenComparing(id -> chokes.isPassedOver(id, nowNanos) || !isQuick(id))
+                .thenComparing(id -> goesByBurden.getAsBoolean() && burden(id) > 1));
   }
 
   /**
@@ -81,7 +119,7 @@ public final class Placement {
         order.stream()
             .filter(
                 id -> isAble.test(id) && !chokes.isPassedOver(id, nowNanos) && !mayBeStarved(id))
-            .filter(id -> neighbours.lanesLed(id).orElse(0) < lanesLed)
+            .filter(id -> neighbours.lanesLed(id) < lanesLed)
             .toList();
     var preferred = order.subList(0, order.indexOf(self));
     var back = lighter.stream().filter(preferred::contains).toList();
@@ -90,7 +128,8 @@ public final class Placement {
     long turnNanos = SETTLED_NANOS + laneNumber * BETWEEN_LANES_NANOS / 2;
     if (evening.isPresent() || nowNanos - changedAtNanos < turnNanos) return evening;
     var light =
-        lighter.stream().filter(id -> evensLeads(id) || (duties(id) == 0 && evensDuties(id)));
+        lighter.stream()
+            .filter(id -> evensLeads(id) || (neighbours.duties(id) == 0 && evensDuties(id)));
     // A preferred replica that has no room holds another's lane, and will pass that one on.
     return light.findFirst().map(id -> evensLeads(id) && !back.isEmpty() ? back.getFirst() : id);
   }
@@ -113,6 +152,11 @@ public final class Placement {
     lanesPulled = lanes;
   }
 
+  /** Whether it has little processor time to spare. */
+  void setShort(boolean isShort) {
+    this.isShort = isShort;
+  }
+
   void tick(long nowNanos) {
     long changes = ownChanges + neighbours.changes();
     if (changes != notedChanges) changedAtNanos = nowNanos;
@@ -120,16 +164,28 @@ public final class Placement {
   }
 
   private boolean evensLeads(ReplicaId taker) {
-    return lanesLed > neighbours.lanesLed(taker).orElse(duties(taker)) + 1;
+    return lanesLed > neighbours.lanesLed(taker) + 1;
   }
 
+  /** A leader with a burden gives up its pulls, which is cheaper. */
   private boolean evensDuties(ReplicaId taker) {
-    return duties() > duties(taker) + 1;
+    return !goesByBurden.getAsBoolean() && duties() > neighbours.duties(taker) + 1;
+  }
+
+  private int burden() {
+    return lanesPulled + LEAD_BURDEN * lanesLed + (isShort ? SHORTAGE_BURDEN : 0);
+  }
+
+  /** A shortage is left out: it rises with the duties, so it would pass them round. */
+  private int burden(ReplicaId neighbour) {
+    return neighbours.duties(neighbour) + (LEAD_BURDEN - 1) * neighbours.lanesLed(neighbour);
   }
 
   /** Hosts are often starved together, and that one may be a moment from its own proof. */
   private boolean mayBeStarved(ReplicaId neighbour) {
-    return neighbours.withheldNanos(neighbour) > neighbours.usual().starvedAboveNanos() / 2;
+    var usual = neighbours.usual();
+    var given = neighbours.allotment(neighbour);
+    return given.excessNanos(usual.mostWithheldNanos() / 2, usual.mostStolenNanos() / 2) > 0;
   }
 
   /** Its work waits no longer than is usual. */

@@ -13,4 +13,7 @@ public interface ProcessorUse {
 
   /** How long the core thread has been ready to run while another thread had the processor. */
   long queuedNanos();
+
+  /** How long a hypervisor has kept the host's processors waiting: the mean of all of them. */
+  long stolenNanos();
 }

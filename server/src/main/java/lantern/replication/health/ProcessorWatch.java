@@ -6,9 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Measures this replica's {@link Allotment}. The kernel reports the time that the core thread spent
- * behind other threads. Time that a hypervisor stole, or for which the process was stopped, shows
- * only as timers that ring late. Either wait counts only as far as the process left its processors
- * unused, so no duty, backlog, collection or cold code makes a host look starved.
+ * behind other threads. Time for which the process was stopped shows only as timers that ring late.
+ * Either wait counts only as far as the process left its processors unused, so no duty, backlog,
+ * collection or cold code makes a host look starved. Stolen time counts on all the host's
+ * processors, since its network may run on any of them.
  */
 final class ProcessorWatch {
   /** A timer may ring this late on an idle machine. */
@@ -26,12 +27,22 @@ final class ProcessorWatch {
   /** About what a viewer's handshake and subscriptions cost. */
   private static final long ARRIVAL_NANOS = MICROSECONDS.toNanos(500);
 
+  // The shares of its processors' time, used or lost, at which a shortage begins and ends.
+  private static final double SHORT_FROM = 0.85;
+  private static final double SHORT_UNTIL = 0.75;
+
   private static final double SECOND_NANOS = SECONDS.toNanos(1);
 
   private final ProcessorUse use;
   private final WaitMeter withheld = new WaitMeter();
   private final WaitMeter used = new WaitMeter();
   private final WaitMeter waiting = new WaitMeter();
+
+  /** Time is stolen in bursts, and a move for each would cost more than it does. */
+  private final WaitMeter stolen = new WaitMeter(SECONDS.toNanos(2));
+
+  private final WaitMeter spent = new WaitMeter(SECONDS.toNanos(4));
+  private boolean isShort;
   private long tickedAtNanos;
   private long measuredAtNanos;
 
@@ -43,6 +54,7 @@ final class ProcessorWatch {
   private long coreThreadNanos;
   private long processNanos;
   private long queuedNanos;
+  private long stolenNanos;
   private boolean hasRead;
 
   ProcessorWatch(ProcessorUse use, long nowNanos) {
@@ -69,6 +81,7 @@ final class ProcessorWatch {
     long spanNanos = nowNanos - measuredAtNanos;
     if (spanNanos == 0) return;
     long spentNanos = use.processNanos() - processNanos;
+    long takenNanos = use.stolenNanos() - stolenNanos;
     if (hasRead) {
       double busy = Math.min(1, (double) spentNanos / use.processors() / spanNanos);
       // By the law of a single queue, its own threads wait for each other about this often.
@@ -82,17 +95,31 @@ final class ProcessorWatch {
       long waitedNanos = Math.min(spanNanos, stoppedNanos + behindNanos);
       waiting.note((long) (SECOND_NANOS * waitedNanos / spanNanos), countedNanos);
       used.note((long) (SECOND_NANOS * spentNanos / spanNanos), countedNanos);
+      stolen.note(
+          (long) (SECOND_NANOS * Math.clamp(takenNanos, 0, spanNanos) / spanNanos), spanNanos);
+      spent.note((long) (SECOND_NANOS * spentShare()), spanNanos);
+      isShort = spent.nanos() > SECOND_NANOS * (isShort ? SHORT_UNTIL : SHORT_FROM);
     }
     hasRead = true;
     processNanos += spentNanos;
+    stolenNanos += takenNanos;
     behindNanos = 0;
     stoppedNanos = 0;
     measuredAtNanos = nowNanos;
   }
 
-  /** The share of its processors' time that it has lately used, or had withheld. */
+  /** The share of its processors' time that it has lately used or lost. */
   double spentShare() {
-    return (used.nanos() / use.processors() + withheld.nanos()) / SECOND_NANOS;
+    return (used.nanos() / use.processors() + lostNanos()) / SECOND_NANOS;
+  }
+
+  /** For some seconds, it has had little of that time to spare. */
+  boolean isShort() {
+    return isShort;
+  }
+
+  private long lostNanos() {
+    return Math.max(withheld.nanos(), stolen.nanos());
   }
 
   double waitingShare() {
@@ -101,8 +128,8 @@ final class ProcessorWatch {
 
   Allotment allotment() {
     long leftNanos = use.processors() * SECONDS.toNanos(1) - used.nanos();
-    boolean isStarved = withheld.nanos() > Allotment.STARVED_NANOS;
+    boolean isStarved = lostNanos() > Allotment.STARVED_NANOS;
     int arrivals = Math.clamp(leftNanos / ARRIVAL_NANOS, 0, Allotment.MOST_ARRIVALS);
-    return new Allotment(withheld.nanos(), isStarved ? 0 : arrivals);
+    return new Allotment(withheld.nanos(), stolen.nanos(), isStarved ? 0 : arrivals);
   }
 }

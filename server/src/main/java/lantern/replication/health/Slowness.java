@@ -52,7 +52,8 @@ final class Slowness {
   void note(HostJudge.OwnFigures own, Usual usual, boolean isExcused, long nowNanos) {
     var waits = isExcused ? Waits.NONE : own.waits();
     var median = usual.median();
-    long starvedNanos = own.withheldNanos() - usual.starvedAboveNanos();
+    long starvedNanos =
+        own.allotment().excessNanos(usual.mostWithheldNanos(), usual.mostStolenNanos());
     long overworkedNanos = OVERWORKED.excessNanos(waits.processorNanos(), median.processorNanos());
     starved.note(starvedNanos, nowNanos);
     overworked.note(overworkedNanos, nowNanos);

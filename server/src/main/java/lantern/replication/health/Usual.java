@@ -14,12 +14,18 @@ import lantern.replication.health.HealthBeat.State;
  * or had until they fell sick.
  *
  * @param median of two middle figures the worse, so a replica that is worse still is in a minority
- * @param starvedAboveNanos a host that withholds more is starved, and a quarter of the neighbours
+ * @param mostWithheldNanos a host that withholds more is starved, and a quarter of the neighbours
  *     are on far better ones
+ * @param mostStolenNanos the same for stolen time
  * @param isAnyStarved some neighbour may be holding up what comes through it
  * @param isStrained most of them wait so long that they have little room for another's work
  */
-record Usual(Waits median, long starvedAboveNanos, boolean isAnyStarved, boolean isStrained) {
+record Usual(
+    Waits median,
+    long mostWithheldNanos,
+    long mostStolenNanos,
+    boolean isAnyStarved,
+    boolean isStrained) {
   private static final long STRAINED_NANOS = MILLISECONDS.toNanos(10);
 
   /**
@@ -38,18 +44,22 @@ record Usual(Waits median, long starvedAboveNanos, boolean isAnyStarved, boolean
       }
     }
     int middle = peers.size() / 2;
-    // Where replicas share a busy machine, one alone may seem far better off for a moment.
-    int better = Math.max(serving.size() / 4, serving.size() > 1 ? 1 : 0);
-    long betterNanos = ranked(serving, it -> it.allotment().withheldNanos(), better);
     ToLongFunction<HealthBeat> processor = it -> it.waits().processorNanos();
     return new Usual(
         new Waits(
             ranked(peers, processor, middle),
             ranked(peers, it -> it.waits().diskNanos(), middle),
             lagNanos),
-        Math.max(Allotment.STARVED_NANOS, betterNanos / 2 * 5),
+        mostLostNanos(serving, it -> it.allotment().withheldNanos()),
+        mostLostNanos(serving, it -> it.allotment().stolenNanos()),
         serving.stream().anyMatch(it -> it.allotment().isStarved()),
         !peers.isEmpty() && ranked(peers, processor, (peers.size() - 1) / 2) > STRAINED_NANOS);
+  }
+
+  private static long mostLostNanos(List<HealthBeat> serving, ToLongFunction<HealthBeat> loss) {
+    // Where replicas share a busy machine, one alone may seem far better off for a moment.
+    int better = Math.max(serving.size() / 4, serving.size() > 1 ? 1 : 0);
+    return Math.max(Allotment.STARVED_NANOS, ranked(serving, loss, better) / 2 * 5);
   }
 
   /** What a whole column lacks, no other replica could serve. So it is held only against itself. */

@@ -165,8 +165,8 @@ final class Vitals {
   /** To judge this replica by. Its lags are the latest, so that a catch-up shows at once. */
   HostJudge.OwnFigures own(boolean isServing, Allotment allotment) {
     var waits = isServing ? new Waits(processor.nanos(), disk.nanos(), lagNanos) : Waits.NONE;
-    long withheldNanos = isServing ? allotment.withheldNanos() : 0;
-    return new HostJudge.OwnFigures(waits, withheldNanos, gainsOn, isDiskHung(), workersStillNanos);
+    var given = isServing ? allotment : Allotment.UNTOLD;
+    return new HostJudge.OwnFigures(waits, given, gainsOn, isDiskHung(), workersStillNanos);
   }
 
   /** For the neighbours. A disk that hangs sets no standard for theirs. */

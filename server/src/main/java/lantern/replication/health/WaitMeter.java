@@ -4,13 +4,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** A moving average, over about the last half second, of how long some work has been waiting. */
 final class WaitMeter {
-  private static final double FADE_NANOS = MILLISECONDS.toNanos(500);
-
+  private final double fadeNanos;
   private double meanNanos;
+
+  WaitMeter() {
+    this(MILLISECONDS.toNanos(500));
+  }
+
+  WaitMeter(long fadeNanos) {
+    this.fadeNanos = (double) fadeNanos;
+  }
 
   /** Notes the average wait during a span of time that has just ended. */
   void note(long waitNanos, long spanNanos) {
-    meanNanos += (waitNanos - meanNanos) * -Math.expm1(-spanNanos / FADE_NANOS);
+    meanNanos += (waitNanos - meanNanos) * -Math.expm1(-spanNanos / fadeNanos);
   }
 
   /** The same, but a rise shows at once. */

@@ -13,7 +13,7 @@ class HeartbeatTest {
 
   @Test
   void itComesBackWhole() {
-    var beat = beat(new HealthBeat.Load(2, 9000), new Allotment(11, 12), 13);
+    var beat = beat(new HealthBeat.Load(2, 9000), new Allotment(11, 14, 12), 13);
     assertEquals(
         new HealthBeat.Addressed(beat, Attention.RESTING, true),
         HealthBeat.read(new WireReader(beat.encode(Attention.RESTING, true))));
@@ -31,12 +31,14 @@ class HeartbeatTest {
   }
 
   @Test
-  void thatOf050HasNoLoadEither() {
-    var out = new WireWriter().flag(true).number(1L << 29).choice(State.SICK).number(3);
-    WAITS.write(out.number(40));
+  void thatOf080SaysNothingOfStolenTime() {
+    var out = new WireWriter().flag(true).number(0).choice(State.SICK).number(3);
+    WAITS.write(out.number(0));
+    out.number(8).number(2).number(9000).choice(Attention.WATCHING);
+    out.number(11).number(12).flag(false).number(13);
     assertEquals(
-        beat(null, Allotment.UNTOLD, Waits.UNKNOWN),
-        HealthBeat.read(new WireReader(out.number(8).toBytes())).beat());
+        beat(new HealthBeat.Load(2, 9000), new Allotment(11, Waits.UNKNOWN, 12), 13),
+        HealthBeat.read(new WireReader(out.toBytes())).beat());
   }
 
   private static HealthBeat beat(HealthBeat.Load load, Allotment allotment, long lobbyNanos) {

@@ -12,13 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
-import lantern.KnownBug;
 import lantern.replication.health.HealthBeat.State;
 import org.junit.jupiter.api.Test;
 
 /** One replica of 40, whose neighbours each have one duty and wait 2 ms. */
 class HostJudgeTest {
   private static final long NEVER = Long.MAX_VALUE;
+  private static final HealthBeat.Load LOAD = new HealthBeat.Load(0, 0);
 
   private final List<HealthBeat> neighbours =
       new ArrayList<>(Collections.nCopies(39, beat(waits(2), 0)));
@@ -40,17 +40,28 @@ class HostJudgeTest {
   }
 
   @Test
-  @KnownBug("upgraded-replica-is-called-sick")
   void butNotAmongNeighboursThatWaitAsLongAndDoNotTellTheirHosts() {
-    var older = new HealthBeat(false, State.WELL, 1, waits(50), 0, null, Allotment.UNTOLD, 0);
+    var older = new HealthBeat(false, State.WELL, 1, waits(50), 0, LOAD, Allotment.UNTOLD, 0);
     Collections.fill(neighbours, older);
 
     assertEquals(Stall.NONE, verdict(own(waits(50), 400)));
   }
 
   @Test
+  void stolenTimeIsHeldOnlyAgainstNeighboursThatTellOfFarLess() {
+    var own = new HostJudge.OwnFigures(waits(2), lost(140, 350), Set.of(), false, 0);
+    assertEquals(Stall.PROCESSOR, verdict(own));
+
+    Collections.fill(neighbours, beat(waits(2), lost(0, 300)));
+    assertEquals(Stall.NONE, verdict(own));
+
+    Collections.fill(neighbours, beat(waits(2), new Allotment(0, Waits.UNKNOWN, 0)));
+    assertEquals(Stall.NONE, verdict(own));
+  }
+
+  @Test
   void aWaitIsHeldAgainstThoseWhoHaveDuties() {
-    var idle = new HealthBeat(false, State.WELL, 0, waits(2), 0, null, Allotment.UNTOLD, 0);
+    var idle = new HealthBeat(false, State.WELL, 0, waits(2), 0, LOAD, Allotment.UNTOLD, 0);
     Collections.fill(neighbours, idle);
     assertEquals(Stall.PROCESSOR, verdict(own(waits(400), 0)));
 
@@ -145,17 +156,24 @@ class HostJudgeTest {
     var theirs = new Waits(MILLISECONDS.toNanos(13), 0, lag);
     Collections.fill(neighbours, beat(theirs, 0));
     var own = new Waits(MILLISECONDS.toNanos(457), 0, lag);
-    return verdict(new HostJudge.OwnFigures(own, 0, gainsOn, false, 0));
+    return verdict(new HostJudge.OwnFigures(own, lost(0, 0), gainsOn, false, 0));
   }
 
   private static HealthBeat beat(Waits waits, long withheldMillis) {
-    var allotment = new Allotment(MILLISECONDS.toNanos(withheldMillis), 0);
-    return new HealthBeat(false, State.WELL, 1, waits, 0, null, allotment, 0);
+    return beat(waits, lost(withheldMillis, 0));
+  }
+
+  private static Allotment lost(long withheldMillis, long stolenMillis) {
+    return new Allotment(
+        MILLISECONDS.toNanos(withheldMillis), MILLISECONDS.toNanos(stolenMillis), 0);
+  }
+
+  private static HealthBeat beat(Waits waits, Allotment allotment) {
+    return new HealthBeat(false, State.WELL, 1, waits, 0, LOAD, allotment, 0);
   }
 
   private static HostJudge.OwnFigures own(Waits waits, long withheldMillis) {
-    return new HostJudge.OwnFigures(
-        waits, MILLISECONDS.toNanos(withheldMillis), Set.of(), false, 0);
+    return new HostJudge.OwnFigures(waits, lost(withheldMillis, 0), Set.of(), false, 0);
   }
 
   private Stall verdict(HostJudge.OwnFigures own) {

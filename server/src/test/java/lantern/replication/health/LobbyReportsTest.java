@@ -37,7 +37,16 @@ class LobbyReportsTest {
   }
 
   private void hear(int index, State state, long lobbyNanos) {
-    var beat = new HealthBeat(false, state, 0, Waits.NONE, 0, null, Allotment.UNTOLD, lobbyNanos);
+    var beat =
+        new HealthBeat(
+            false,
+            state,
+            0,
+            Waits.NONE,
+            0,
+            new HealthBeat.Load(0, 0),
+            Allotment.UNTOLD,
+            lobbyNanos);
     neighbours.said(ids.get(index), beat, false);
     neighbours.setHeard(ids.get(index), true);
   }

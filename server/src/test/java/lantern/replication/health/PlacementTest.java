@@ -2,10 +2,15 @@ package lantern.replication.health;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Optional;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.replication.health.HealthBeat.State;
 import org.junit.jupiter.api.Test;
 
 final class PlacementTest {
@@ -13,8 +18,26 @@ final class PlacementTest {
   private static final ReplicaId IDLE = new ReplicaId("lisbon-2");
 
   @Test
+  void anIdleReplicaRelievesLeadersOneLaneAtATime() {
+    var leader = new ReplicaId("lisbon-3");
+    var neighbours = new Neighbours(SELF, List.of(leader));
+    var load = new HealthBeat.Load(1, 0);
+    neighbours.said(
+        leader,
+        new HealthBeat(false, State.WELL, 3, Waits.NONE, 0, load, Allotment.UNTOLD, 0),
+        false);
+    var placement = new Placement(SELF, neighbours, new Chokes(1, 0), () -> true, 0);
+    var home = new Region("oregon");
+
+    assertTrue(placement.mayTake(new LaneId(home, 0), leader, 0));
+    assertFalse(placement.mayTake(new LaneId(home, 4), leader, 0));
+    assertTrue(placement.mayTake(new LaneId(home, 4), leader, SECONDS.toNanos(1)));
+  }
+
+  @Test
   void onceDutiesHaveSettledALaneGoesToAnIdleReplicaThatItDoesNotPrefer() {
-    var placement = new Placement(SELF, new Neighbours(SELF, List.of(IDLE)), new Chokes(1, 0), 0);
+    var placement =
+        new Placement(SELF, new Neighbours(SELF, List.of(IDLE)), new Chokes(1, 0), () -> false, 0);
     var order = List.of(SELF, IDLE);
     placement.setLanesLed(3);
     placement.tick(0);

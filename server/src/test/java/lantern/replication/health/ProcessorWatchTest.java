@@ -2,6 +2,8 @@ package lantern.replication.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 
@@ -12,6 +14,8 @@ class ProcessorWatchTest implements ProcessorUse {
   private long processNanos;
   private long coreThreadNanos;
   private long queuedNanos;
+  private long stolenNanos;
+  private double stolen;
 
   @Test
   void rivalsShowInTheRunQueueThoughEveryTimerIsOnTime() {
@@ -27,7 +31,7 @@ class ProcessorWatchTest implements ProcessorUse {
   }
 
   @Test
-  void stolenTimeShowsOnlyInLateTimers() {
+  void aStopShowsOnlyInLateTimers() {
     play(60, 0.5, 0.1, 0);
     assertShares(0.75, 0);
   }
@@ -58,6 +62,28 @@ class ProcessorWatchTest implements ProcessorUse {
     assertShares(0, 200);
   }
 
+  /** Real replicas had about so much, and found 14% of it by their timers. */
+  @Test
+  void stolenTimeCountsThoughTheProcessIsBusyAndEveryTimerIsOnTime() {
+    stolen = 0.35;
+    play(0, 1.4, 0.3, 0.4);
+    assertEquals(0.35, watch.allotment().lostNanos() / 1e9, 0.01);
+    assertShares(0, 0);
+  }
+
+  @Test
+  void aShortageEndsOnlyWellBelowWhereItBegan() {
+    stolen = 0.2;
+    play(0, 1.2, 0.3, 0);
+    assertFalse(watch.isShort());
+    play(0, 1.5, 0.3, 0);
+    assertTrue(watch.isShort());
+    play(0, 1.2, 0.3, 0);
+    assertTrue(watch.isShort());
+    play(0, 1, 0.3, 0);
+    assertFalse(watch.isShort());
+  }
+
   private void play(long lateMillis, double cores, double coreThread, double queued) {
     for (int tick = 0; tick < 500; tick++) {
       long dueAtNanos = nowNanos + MILLISECONDS.toNanos(20);
@@ -66,6 +92,7 @@ class ProcessorWatchTest implements ProcessorUse {
       processNanos += (long) (cores * spanNanos);
       coreThreadNanos += (long) (coreThread * spanNanos);
       queuedNanos += (long) (queued * spanNanos);
+      stolenNanos += (long) (stolen * spanNanos);
       watch.tick(dueAtNanos, nowNanos);
       if (tick % 5 == 0) watch.measure(nowNanos);
     }
@@ -94,5 +121,10 @@ class ProcessorWatchTest implements ProcessorUse {
   @Override
   public long queuedNanos() {
     return queuedNanos;
+  }
+
+  @Override
+  public long stolenNanos() {
+    return stolenNanos;
   }
 }

@@ -189,6 +189,11 @@ public final class Processor {
       public long queuedNanos() {
         return running.queuedNanos;
       }
+
+      @Override
+      public long stolenNanos() {
+        return 0;
+      }
     };
   }
 

@@ -20,6 +20,7 @@ import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.Peer;
 import lantern.replication.relay.state.Peers;
 import lantern.replication.relay.state.RelayContext;
+import lantern.replication.relay.state.Turns;
 import org.jspecify.annotations.Nullable;
 
 /** Pulls a lane from a neighbour, and knows whether this replica is level with them. */
@@ -70,7 +71,7 @@ public final class Copier {
     this.localLane = localLane;
     this.home = context.home();
     this.health = context.neighbourhood().health();
-    this.tree = new CopyTree(localLane);
+    this.tree = new CopyTree(localLane, new Turns(context.topology(), context.region()));
     this.maxWindowBytes = context.reserve().fitInHeap(CopyWindow.maxBytes(localLane.weight()));
     this.window = new CopyWindow(maxWindowBytes);
     this.targetAtNanos = nowNanos;

@@ -6,6 +6,7 @@ import lantern.replication.relay.state.LaneRate;
 import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.Peer;
 import lantern.replication.relay.state.Peers;
+import lantern.replication.relay.state.Turns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,13 @@ final class CopyTree {
   private static final long HEAVY_BYTES_PER_SECOND = 1_000_000;
 
   private final LocalLane localLane;
+  private final Turns turns;
   private final LaneRate rate;
   private boolean isHeavy;
   private boolean hasBacklog;
 
-  CopyTree(LocalLane localLane) {
+  CopyTree(LocalLane localLane, Turns turns) {
+    this.turns = turns;
     this.localLane = localLane;
     this.rate = new LaneRate(localLane);
   }
@@ -34,7 +37,8 @@ final class CopyTree {
    * succession, so copies form no loop.
    */
   @Nullable Peer forwarder(Peer puller, Peers peers, int ownTurn, long nowNanos) {
-    if (ownTurn < FORWARDERS) return null;
+    int place = turns.place(ownTurn);
+    if (place < FORWARDERS) return null;
     rate.update();
     isHeavy = rate.bytesPerSecond() > HEAVY_BYTES_PER_SECOND / (isHeavy ? 2 : 1);
     hasBacklog = localLane.lagNanos(nowNanos) > LocalLane.BACKLOG_NANOS / (hasBacklog ? 3 : 1);
@@ -42,11 +46,11 @@ final class CopyTree {
     if (!(hasBacklog || isHeavy) || !puller.status().mark().epoch().equals(epoch)) return null;
     var forwarders =
         peers.all().stream()
-            .filter(it -> it.status().turn() < ownTurn && follows(it, puller))
-            .sorted(Comparator.comparingInt(it -> it.status().turn()))
+            .filter(it -> turns.place(it.status().turn()) < place && follows(it, puller))
+            .sorted(Comparator.comparingInt(it -> turns.place(it.status().turn())))
             .limit(FORWARDERS)
             .toList();
-    return forwarders.size() < FORWARDERS ? null : forwarders.get(ownTurn % FORWARDERS);
+    return forwarders.size() < FORWARDERS ? null : forwarders.get(place % FORWARDERS);
   }
 
   /** Each keeper that looked for a way out during the cut is still unfed for a while. */

@@ -12,6 +12,7 @@ import lantern.replication.relay.message.LaneStatus.Fitness;
 import lantern.replication.relay.state.Peer;
 import lantern.replication.relay.state.Peers;
 import lantern.replication.relay.state.RelayContext;
+import lantern.replication.relay.state.Turns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,9 @@ public final class Succession {
   private final Duty duty;
   private final boolean isSurplus;
   private final Topology.Changes changes;
-  private int turn;
+  private final Turns turns;
+  private int place;
+  private int reluctance;
 
   private Standing standing = new Standing(Claim.NONE, Fitness.BEHIND, false, null);
   private @Nullable ReplicaId puller;
@@ -51,10 +54,11 @@ public final class Succession {
         new Duty(topology.round(lane.id(), order.size()), context.neighbourhood().isSettled());
     this.isSurplus = lane.keeping() != Lane.Keeping.OWN;
     this.changes = topology.changes();
-    this.turn = findTurn();
+    this.turns = new Turns(topology, context.region());
+    this.place = findPlace();
   }
 
-  private int findTurn() {
+  private int findPlace() {
     var order = context.topology().preferenceOrder(context.region(), lane);
     return order.indexOf(context.self()) + (isSurplus ? order.size() : 0);
   }
@@ -65,7 +69,7 @@ public final class Succession {
 
   /** This replica's place in the succession. Surplus copies come after all the keepers. */
   public int turn() {
-    return turn;
+    return reluctance == 0 ? place : turns.ofKeeper(place, reluctance);
   }
 
   public Standing standing() {
@@ -81,15 +85,16 @@ public final class Succession {
    * @param isOutranked other regions feed another side of this region
    */
   public void review(Peers peers, boolean isPulling, boolean isOutranked, long nowNanos) {
-    if (changes.take()) turn = findTurn();
+    if (changes.take()) place = findPlace();
+    reviewReluctance(nowNanos);
     boolean hearsMajority = context.neighbourhood().side().isMajority();
-    var rank = new Peer.Rank(hearsMajority, candidacy.fitness(), turn, context.self());
+    var rank = new Peer.Rank(hearsMajority, candidacy.fitness(), turn(), context.self());
     duty.setPullerMayBeUnheard(context.neighbourhood().mayBeUnlisted(peers, isOutranked, nowNanos));
     var health = context.neighbourhood().health();
     duty.setMayBecomeNext(
         !peers.any(
             it -> !it.isPuller() && it.rank().beats(rank) && !health.isFading(it.id(), nowNanos)));
-    Predicate<Peer> mayKeep = it -> mayKeep(it) || isTooNewToRelieve(it, nowNanos);
+    Predicate<Peer> mayKeep = it -> mayKeep(it, nowNanos) || isTooNewToRelieve(it, nowNanos);
     duty.review(rank, peers, candidacy.hasSource(), isPulling, mayKeep, nowNanos);
 
     boolean isOwn = duty.claim() == Claim.PULLER;
@@ -105,6 +110,18 @@ public final class Succession {
     standing = next;
   }
 
+  /** It stays as it is once the puller fails, since only the standby is ready to take over. */
+  private void reviewReluctance(long nowNanos) {
+    var health = context.neighbourhood().health();
+    var fit = standing.fitPuller();
+    if (isSurplus || fit == null || lane.home().equals(context.region())) return;
+    boolean isOwn = fit.equals(context.self());
+    if (!isOwn && health.isFading(fit, nowNanos)) return;
+    int former = reluctance;
+    reluctance = health.placement().reluctance(isOwn);
+    if (reluctance != former) context.neighbourhood().announce(nowNanos);
+  }
+
   /** Of a lane that it does not keep, a replica only tells other regions whom to ask. */
   public void observe(Peers peers) {
     var other = peers.puller();
@@ -114,13 +131,13 @@ public final class Succession {
   }
 
   /** A good puller, whose copy is not surplus, yields another home's lane only to even the load. */
-  private boolean mayKeep(Peer other) {
+  private boolean mayKeep(Peer other, long nowNanos) {
     var rank = other.rank();
     return !lane.home().equals(context.region())
         && rank.fitness() == Fitness.FIT
         && rank.hearsMajority()
         && rank.turn() < context.topology().replicas(context.region()).size()
-        && !context.neighbourhood().health().placement().evensLoadToTake(other.id());
+        && !context.neighbourhood().health().placement().mayTake(lane, other.id(), nowNanos);
   }
 
   /**
