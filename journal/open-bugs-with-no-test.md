@@ -44,6 +44,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A starved process [keeps its viewers](bugs/starved-replica-keeps-viewers.md) or [drops them](a-late-port.md), and publishes fail [just after a pause](audit-runs.md) | By reading, one run, and the audit | The last two take real threads and a bound on real time |
 | [A stall that passes for a full network](stalls-that-pass-for-a-full-network.md), [a viewer with one replica](turning-a-crowd-away.md), and a padded `close_notify` | One large run, and reading | No test has been written yet |
 | Java behind a limit on frames, Firefox after three resets, and a `leave` that is lost | By reading | No test has been written yet |
+| Rosters list members who had left, just after a restore | By reading | No test has been written yet |
 
 The rows under "Scale" show only on many machines. The test of each is the workload whose check it fails.
 
@@ -58,7 +59,6 @@ The rows under "Scale" show only on many machines. The test of each is the workl
 | `new-columns-look-lost` | What `lantern status` says | The alert, and the refused move of a home of eight |
 | `frozen-forwarder-delays-followers` | A publish takes 0.57 s | A cut between a forwarder and a follower |
 | `overview-with-no-generation-stays-live` | A lost edit stays on the page | The stuck rows beside a relay of 0.8.0 |
-| `late-join-brings-a-left-tab-back` | The tab is listed again | Its old state, and rosters after a restore |
 | `unfenced-home-serves-on` | A cluster of one region | Machines of 0.7.0, and a restore with no raised life |
 | `stray-folder-bars-a-region` | A drill's folder | Empty folders under a pending list, and an erased copy of a new region |
 

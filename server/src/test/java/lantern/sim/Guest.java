@@ -95,22 +95,29 @@ public final class Guest {
   public void leaveOnASecondConnection(Host host) {
     var second = new Socket();
     var other = host.running().delivery().open(second, host.nowNanos());
-    second.own = new RosterWatches(gathering.portOf(host.running()), other, second, person());
+    second.own = watchesOn(host.running(), other, second);
     second.own.attendee.leave(room, TAB);
     other.close();
   }
 
-  /** Its first join arrives at last, on a connection that it has given up, and then the close. */
-  public void joinOnAnAbandonedConnection(Host host) {
+  /**
+   * Opens a connection whose packets are then held up, so it has yet to join there.
+   *
+   * @return delivers its join at last, and then its close
+   */
+  public Runnable abandonBeforeJoining(Host host) {
     var old = new Socket();
     old.isAbandoned = true;
     var other = host.running().delivery().open(old, host.nowNanos());
-    old.own = new RosterWatches(gathering.portOf(host.running()), other, old, person());
-    old.own.attendee.noteHeard();
-    old.own.attendee.join(room, TAB, String.valueOf(state));
-    world.runFor(ofMillis(200));
-    other.close();
-    old.own.attendee.end(true);
+    old.own = watchesOn(host.running(), other, old);
+    String firstState = String.valueOf(state);
+    return () -> {
+      old.own.attendee.noteHeard();
+      old.own.attendee.join(room, TAB, firstState);
+      world.runFor(ofMillis(200));
+      other.close();
+      old.own.attendee.end(true);
+    };
   }
 
   /**
@@ -196,7 +203,12 @@ public final class Guest {
     hasJoined = false;
     wire = new Socket();
     session = process.delivery().open(wire, process.nowNanos());
-    watches = wire.own = new RosterWatches(gathering.portOf(process), session, wire, person());
+    watches = wire.own = watchesOn(process, session, wire);
+  }
+
+  private RosterWatches watchesOn(Program on, Session opened, Socket socket) {
+    var port = gathering.portOf(on);
+    return new RosterWatches(port, opened, socket, person(), port.nextSerial(), on.nowNanos());
   }
 
   /** One connection. Nothing that is sent on an abandoned one arrives. */

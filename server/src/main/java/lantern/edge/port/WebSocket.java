@@ -89,6 +89,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
       HttpReply.of(Refusal.badRequest("connect with a version 13 WebSocket"))
           .with("sec-websocket-version: 13\r\n");
 
+  private final long serial = shard.presence.nextSerial();
   private @Nullable FrameDecoder decoder;
   private boolean takesDeflate;
   private boolean authenticated;
@@ -385,7 +386,9 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
 
   private RosterWatches rostersOn(Session session) {
     if (rosters == null)
-      rosters = new RosterWatches(shard.presence, session, this, PresenceJson.person(sub, grant));
+      rosters =
+          new RosterWatches(
+              shard.presence, session, this, PresenceJson.person(sub, grant), serial, openedNanos);
     return rosters;
   }
 

@@ -85,12 +85,20 @@ public final class Attendee {
   private @Nullable RosterWatches connection;
 
   private final List<Joined> rooms = new ArrayList<>(1);
+
+  /**
+   * Its joins count from when it opened, since one may arrive long after the tab has given this
+   * connection up. Null once a leave or a refusal has come between.
+   */
+  private Tab.@Nullable Arrival opening;
+
   private Person person;
   private long heardNanos;
   private long probedNanos;
   private int lastProbe;
 
-  Attendee(Presence presence, RosterWatches connection, Person person) {
+  Attendee(Presence presence, RosterWatches connection, Person person, Tab.Arrival opening) {
+    this.opening = opening;
     this.presence = presence;
     this.connection = connection;
     this.person = person;
@@ -109,7 +117,7 @@ public final class Attendee {
     Joined room = find(it -> it.topic.equals(topic));
     if (room == null && connection != null) room = enter(topic, connection);
     if (room == null) return;
-    if (!id.equals(room.id)) rename(room);
+    if (!id.equals(room.id) && !room.id.isEmpty()) rename(room);
     if (room.hasGivenWay && room.awaitedProbe == 0) room.awaitedProbe = probe();
     room.id = id;
     room.state = state;
@@ -132,6 +140,7 @@ public final class Attendee {
     boolean hasJoined = hasJoined(topic, id);
     leave(topic);
     if (hasJoined || !hasRoster(topic)) return;
+    opening = null;
     var room = new Joined(topic, rosterOf(topic), presence.nextArrival());
     room.id = id;
     sayItHasLeft(room);
@@ -201,6 +210,7 @@ public final class Attendee {
     if (!(find(it -> it.roster.equals(roster)) instanceof Joined room)) return;
     room.isWatching = true;
     update(room);
+    if (room.hasGivenWay && connection != null) room.awaitedProbe = probe();
   }
 
   /** Returns whether the client should be sent this roster: it includes the client, and is news. */
@@ -315,7 +325,8 @@ public final class Attendee {
       connection.refuseJoin(topic.name(), ErrorCode.TOO_MANY_TOPICS, message);
       return null;
     }
-    var room = new Joined(topic, rosterOf(topic), presence.nextArrival());
+    var arrival = opening == null ? presence.nextArrival() : opening;
+    var room = new Joined(topic, rosterOf(topic), arrival);
     rooms.add(room);
     presence.attendees.add(this);
     connection.watch(room.roster, topic);
@@ -323,6 +334,7 @@ public final class Attendee {
   }
 
   private void leave(Joined room) {
+    opening = null;
     unlist(room);
     rooms.remove(room);
     if (rooms.isEmpty()) presence.attendees.remove(this);

@@ -90,8 +90,13 @@ public final class Presence {
     return tabs;
   }
 
+  /** Take one for each connection as it opens, whether or not it will join a room. */
+  public long nextSerial() {
+    return ++lastSerial;
+  }
+
   Tab.Arrival nextArrival() {
-    return new Tab.Arrival(++lastSerial, nowNanos);
+    return new Tab.Arrival(nextSerial(), nowNanos);
   }
 
   /** Null if it is no roster. */

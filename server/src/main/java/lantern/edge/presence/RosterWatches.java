@@ -38,10 +38,19 @@ public final class RosterWatches {
   private final List<Frame.Failure> refusals = new ArrayList<>(0);
   private final List<String> unwatched = new ArrayList<>(0);
 
-  public RosterWatches(Presence presence, Session session, Wire wire, Attendee.Person person) {
+  /**
+   * @param serial from {@link Presence#nextSerial}, as the connection opened
+   */
+  public RosterWatches(
+      Presence presence,
+      Session session,
+      Wire wire,
+      Attendee.Person person,
+      long serial,
+      long openedNanos) {
     this.session = session;
     this.wire = wire;
-    this.attendee = new Attendee(presence, this, person);
+    this.attendee = new Attendee(presence, this, person, new Tab.Arrival(serial, openedNanos));
   }
 
   void refuseJoin(String topic, ErrorCode code, String message) {

@@ -133,7 +133,9 @@ class TokenInForceTest {
         () -> {
           Session session = shard.delivery.open(Outlet.CLOSED, System.nanoTime());
           var person = PresenceJson.person("ana", Grant.EVERYTHING);
-          var rosters = new RosterWatches(shard.presence, session, new NoWire(), person);
+          var rosters =
+              new RosterWatches(
+                  shard.presence, session, new NoWire(), person, 0, System.nanoTime());
           ToIntBiFunction<String, Boolean> answersToJoin =
               (id, isCleared) -> {
                 int before = session.waitingRequests();

@@ -86,16 +86,37 @@ class TabVersionsTest {
   }
 
   @Test
-  @KnownBug("late-join-brings-a-left-tab-back")
   void notEvenIfTheyHoldItsFirstJoin() {
     open(Settings.of(3));
     Guest bob = join(follower());
+    var late = List.of(bob.abandonBeforeJoining(leader()), bob.abandonBeforeJoining(follower()));
+    world.runFor(ofSeconds(2));
+    bob.disconnect();
+    world.runFor(ofSeconds(3));
     bob.leave();
     world.runFor(ofSeconds(5));
 
-    bob.joinOnAnAbandonedConnection(leader());
+    for (var arrive : late) {
+      arrive.run();
+      anaCounts(1, ofSeconds(10));
+    }
+  }
 
-    anaCounts(1, ofSeconds(10));
+  @Test
+  void norDoesALateFirstJoinTakeItsStateBack() {
+    open(Settings.of(3));
+    Guest bob = join(follower());
+    var late = List.of(bob.abandonBeforeJoining(leader()), bob.abandonBeforeJoining(follower()));
+    world.runFor(ofSeconds(2));
+    bob.disconnect();
+    bob.changeState();
+    world.runFor(ofSeconds(3));
+
+    for (var arrive : late) {
+      arrive.run();
+      world.runFor(ofSeconds(2));
+      assertEquals(1, ana.states.get(bob.user));
+    }
   }
 
   @Test
