@@ -220,7 +220,7 @@ components:
     Movable:
       name: movable
       in: query
-      description: A replica with more than its share of viewers may send you to another.
+      description: A replica with more than its share of viewers, or with no majority, may send you to another.
       schema: { type: integer, const: 1 }
   responses:
     Refused:

@@ -22,6 +22,7 @@ final class Subscribers {
   private final ClientAdmission admission;
   private final int shards;
   private final InstantSource wallClock;
+  private final Stranded stranded;
 
   /** No member's token runs out before this. */
   private long nextExpiryMillis = Long.MAX_VALUE;
@@ -31,7 +32,8 @@ final class Subscribers {
 
   private long askedAtNanos = System.nanoTime();
 
-  Subscribers(ClientAdmission admission, int shards, InstantSource wallClock) {
+  Subscribers(ClientAdmission admission, int shards, InstantSource wallClock, Stranded stranded) {
+    this.stranded = stranded;
     this.shards = shards;
     this.admission = admission;
     this.wallClock = wallClock;
@@ -99,6 +101,20 @@ final class Subscribers {
     } else {
       dismiss(members.stream(), (long) owed, ClientAdmission.Reason.BEHIND);
     }
+  }
+
+  /** See {@link Stranded}. */
+  void moveStranded(boolean lacksMajority, long nowNanos) {
+    if (!stranded.review(lacksMajority, nowNanos)) return;
+    var due =
+        members.stream()
+            .filter(it -> it.isMovable() && stranded.isDue(it.openedNanos, lotOf(it), nowNanos))
+            .filter(it -> it.session() instanceof Session session && session.isCutOff());
+    dismiss(due, members.size(), ClientAdmission.Reason.CUT_OFF);
+  }
+
+  private static double lotOf(Subscriber member) {
+    return System.identityHashCode(member) % 1024 / 1024.0;
   }
 
   private void dismiss(Stream<Subscriber> among, long count, ClientAdmission.Reason reason) {

@@ -102,7 +102,8 @@ public final class GatewayServer implements LiveConfig.Subject {
                 Path.of(System.getProperty("java.io.tmpdir"), "lantern-" + UUID.randomUUID()),
                 () -> true,
                 meters,
-                live::isBarredByFile),
+                live::isBarredByFile,
+                () -> live.get().retention()),
             HeapPlan.ofThisGateway());
     port.dismissAllWhile(upstream::isFenced);
     port.blameTheHostWhile(links.network::losesPacketsNearby);

@@ -127,7 +127,8 @@ public final class Port implements AutoCloseable {
             folder.resolve("spill"),
             () -> diskHasRoom.getAsBoolean(),
             meters,
-            _ -> false);
+            _ -> false,
+            () -> Duration.ofSeconds(10));
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     // The spill file's clock stands still, so a starved thread never passes for a disk that hangs.
     gateway = ClientPort.start(anyPort, parts, limits, transport, () -> 0);

@@ -1,7 +1,6 @@
 package lantern.sim.relay;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.MUMBAI;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
+import lantern.edge.delivery.Frame;
 import lantern.sim.Feeds;
 import lantern.sim.Settings;
 import lantern.sim.World;
@@ -64,22 +64,20 @@ class OddPathsTest {
     assertEquals(0, world.relayJudge.secondCopies());
   }
 
+  /** Its client port goes by that to send its viewers on. See {@code StrandedTest}. */
   @Test
-  @KnownBug("isolated-replica-keeps-readers")
-  void aReplicaThatLosesAllItsPeersSendsItsReadersAwayOrKeepsTheirEvents() {
-    var settings = Settings.of(3).withLanes(1).withRetention(ofSeconds(10), ofMinutes(30));
-    world = World.running(settings, 1).runFor(ofSeconds(3));
+  void aReplicaThatLosesAllItsPeersStaysReadyAndFindsItsOwnHomeCutOff() {
+    world = World.running(Settings.of(3).withLanes(1), 1).runFor(ofSeconds(3));
     var alone = world.machines.getLast();
-    var viewer = world.view(world.topics, List.of(alone));
-    var heal = world.runFor(ofSeconds(1)).isolate(List.of(alone));
+    var viewers = world.machines.stream().map(it -> world.view(world.topics, List.of(it))).toList();
 
-    world.runFor(ofSeconds(5)).publish(world.machines.getFirst(), world.topics.getFirst());
-    world.runFor(ofSeconds(45));
-    boolean wasReady = alone.process.isReady();
-    heal.run();
-    world.runFor(ofSeconds(15));
+    world.runFor(ofSeconds(1)).isolate(List.of(alone));
+    world.runFor(ofSeconds(5));
 
-    assertTrue(!wasReady || viewer.resets.isEmpty(), "it stayed ready, and sent " + viewer.resets);
+    assertTrue(alone.process.isReady());
+    assertEquals(
+        List.of(Frame.State.LIVE, Frame.State.LIVE, Frame.State.CUT_OFF),
+        viewers.stream().map(it -> it.statuses.get(alone.region).state()).toList());
   }
 
   @Test

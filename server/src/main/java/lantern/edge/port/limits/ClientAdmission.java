@@ -26,6 +26,7 @@ public final class ClientAdmission {
     STOPPING("the replica is stopping; use another"),
     NOT_READY("the replica is not ready; retry, or use another"),
     BEHIND("the replica cannot keep up; use another"),
+    CUT_OFF("this server finds no majority in its region; another may"),
     UNEVEN("other replicas have fewer viewers; use another"),
     CONNECTIONS("the replica has all the connections it can take; retry later, or use another"),
     HANDSHAKES("too many clients are connecting at once; retry later"),
