@@ -1,0 +1,59 @@
+# Statuses go behind events, and a long line sends viewers away
+
+## The problem
+
+Traces of 63f87256 on 40 real hosts put 63% of the slowest 1% in the port's line when ten hosts starved, and 16% otherwise. They showed two causes.
+
+- **Statuses.** A calm replica sent 12,000 a second beside 19,000 events, in 23,000 writes. A home's lag is its stalest lane's, and kept crossing 1 s. Each crossing is a write to three viewers in four. Bad news put them all in the live line in one tick, ahead of every later event.
+- **Starved hosts kept their viewers.** Three were unready for up to 27 s with lines of about 2 s. Viewers left only at 1 s over a limit, which was twice the neighbours' lag once that passed 1 s. Inferred, from the statuses: on those hosts it often did.
+
+## What changed
+
+| Change | Rule |
+|---|---|
+| Good news shares a write | A thread gives it 160 writes a second. Other viewers get it with their next write, or in place of the next repeat |
+| `StatusLine` | A viewer with only a status or a seal waits behind events, and leaves at a pace that would take the whole thread in 400 ms |
+| Shedding by the line | An unready port sends away a tenth of its viewers a second for each 500 ms by which its line is over 1.3 s. After 10 s of being slow, that limit is 400 ms |
+
+## Statuses, on one machine
+
+`bench/viewers/slow-port` ran one replica with 11,000 viewers and 16,000 deliveries a second. Each of three homes was stopped for 1.2 s in every 6. The changes were switched every 12 s within one run, on a saturated machine.
+
+| | Writes a second | With only a status | The port, ms a second | Wait in the port, p50 and p99, ms |
+|---|---|---|---|---|
+| Neither | 21,800; 21,900 | 8,100; 8,300 | 458; 469 | 30, 307; 32, 226 |
+| Good news shares | 18,700 | 4,800 | 425 | 5, 217 |
+| `StatusLine` | 20,600 | 6,600 | 460 | 24, 158 |
+| Both | 18,900; 17,300 while cold | 4,300; 3,000 | 416; 400 | 1, 186; 26, 397 |
+
+With the process stopped for 55% of the time, neither change could be told from the noise: p99 was 4.6, 5.2 and 2.5 s with both, and 5.1, 3.1 and 3.0 without. In a line of seconds nearly every viewer has an event, so statuses share writes anyway.
+
+## Shedding, in the simulator
+
+One seed of each scene, with 176,000 viewers. Its usual lag is low, so the old rule works there as it did not on real hosts.
+
+| The line that is borne | `quarter`: worst 5 s, s | Its last 10 s | Sent away | `wander`: worst 5 s | Sent away |
+|---|---|---|---|---|---|
+| As in 63f87256 | 1.48 | 1.28 | 240 | 1.60 | 1,065 |
+| 500 ms from the start | 1.17 | 0.69 | 2,960 | 1.46 | 15,865 |
+| 1 s, and then 400 ms | 1.37 | 0.82 | 2,655 | 1.50 | 7,110 |
+| **1.3 s, and then 400 ms** | 1.39 | 0.72 | 2,815 | 1.45 | 3,265 |
+
+The last row also had other changes of that hour. Well hosts were no later in any row, and nothing was refused. The shorter limits gain little where the noise moves on, and move up to 15 times the viewers.
+
+## Wrong guesses
+
+- **A late port wastes work.** In a profile of one, `send` was 41% of the port's threads, sealing 12%, and reading sockets 14%. Statuses and reviews together were 6%. It already writes once for all that a viewer is owed, and encodes each status's opening once. Only fewer viewers shorten its line.
+- **The port is why viewers are level 5 s after the lanes.** In the heal with no pace, copies waited 4 s at p99 to be sent to keepers. The port's line was 0.4 s, and its wait for a review 0.7.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Stay `lagging` for longer, so that the state flaps less | The API says when it ends |
+| A shorter least timeout for TCP on viewers' sockets | Real clients delay their acknowledgements by 40 to 200 ms, so lone events would be sent twice |
+| A higher priority for the port's threads | It needs privileges, and wins nothing from another tenant |
+
+## What it costs
+
+Among thousands of viewers, bad news may come 400 ms later, a repeat 80 ms later, and good news up to 2 s later. Up to 32 viewers of a thread wait for nothing. A host that stays starved loses more viewers, and each of those reconnects.
