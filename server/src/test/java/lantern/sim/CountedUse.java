@@ -11,7 +11,7 @@ public final class CountedUse implements ProcessorUse {
   LongSupplier portNanos = () -> 0;
 
   @Override
-  public int processors() {
+  public double processors() {
     return 1;
   }
 

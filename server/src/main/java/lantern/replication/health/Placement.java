@@ -70,10 +70,12 @@ public final class Placement {
   /**
    * Whether this replica should take a lane from its fit puller, to even their loads. One that is
    * idle outranks every burdened puller at once, so it is given one lane at a time.
+   *
+   * @param isReluctant the puller says so. Two pulls are no burden to one that has time for them.
    */
-  public boolean mayTake(LaneId lane, ReplicaId puller, long nowNanos) {
+  public boolean mayTake(LaneId lane, ReplicaId puller, boolean isReluctant, long nowNanos) {
     if (!goesByBurden.getAsBoolean()) return neighbours.duties(puller) > duties() + 1;
-    if (burden(puller) <= burden() + 1) return false;
+    if (burden(puller) <= Math.max(burden() + 1, isReluctant ? 0 : 2)) return false;
     if (taking != null && !taking.equals(lane) && nowNanos < takingUntilNanos) return false;
     taking = lane;
     takingUntilNanos = nowNanos + BETWEEN_LANES_NANOS;

@@ -2,8 +2,8 @@ package lantern.replication.health;
 
 /** What the operating system has counted since the process began. Only the core thread asks. */
 public interface ProcessorUse {
-  /** How many processors the process may use. */
-  int processors();
+  /** How many processors the process may use. Under a quota that can be a fraction. */
+  double processors();
 
   /** The processor time of all its threads. */
   long processNanos();

@@ -83,7 +83,7 @@ final class ProcessorWatch {
     long spentNanos = use.processNanos() - processNanos;
     long takenNanos = use.stolenNanos() - stolenNanos;
     if (hasRead) {
-      double busy = Math.min(1, (double) spentNanos / use.processors() / spanNanos);
+      double busy = Math.min(1, spentNanos / use.processors() / spanNanos);
       // By the law of a single queue, its own threads wait for each other about this often.
       double behindItself = busy * busy;
       // A replica that gets most of its processors waits for its own packets, not for a rival.
@@ -127,7 +127,7 @@ final class ProcessorWatch {
   }
 
   Allotment allotment() {
-    long leftNanos = use.processors() * SECONDS.toNanos(1) - used.nanos();
+    long leftNanos = (long) (use.processors() * SECOND_NANOS) - used.nanos();
     boolean isStarved = lostNanos() > Allotment.STARVED_NANOS;
     int arrivals = Math.clamp(leftNanos / ARRIVAL_NANOS, 0, Allotment.MOST_ARRIVALS);
     return new Allotment(withheld.nanos(), stolen.nanos(), isStarved ? 0 : arrivals);

@@ -29,9 +29,9 @@ final class PlacementTest {
     var placement = new Placement(SELF, neighbours, new Chokes(1, 0), () -> true, 0);
     var home = new Region("oregon");
 
-    assertTrue(placement.mayTake(new LaneId(home, 0), leader, 0));
-    assertFalse(placement.mayTake(new LaneId(home, 4), leader, 0));
-    assertTrue(placement.mayTake(new LaneId(home, 4), leader, SECONDS.toNanos(1)));
+    assertTrue(placement.mayTake(new LaneId(home, 0), leader, true, 0));
+    assertFalse(placement.mayTake(new LaneId(home, 4), leader, true, 0));
+    assertTrue(placement.mayTake(new LaneId(home, 4), leader, true, SECONDS.toNanos(1)));
   }
 
   @Test

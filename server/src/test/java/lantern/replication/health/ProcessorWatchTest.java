@@ -16,6 +16,7 @@ class ProcessorWatchTest implements ProcessorUse {
   private long queuedNanos;
   private long stolenNanos;
   private double stolen;
+  private double processors = 2;
 
   @Test
   void rivalsShowInTheRunQueueThoughEveryTimerIsOnTime() {
@@ -47,6 +48,13 @@ class ProcessorWatchTest implements ProcessorUse {
   @Test
   void norIsAStopWhileItsCollectorOrItsCompilerHasEveryProcessor() {
     play(60, 2, 0, 0);
+    assertShares(0, 0);
+  }
+
+  @Test
+  void norIsTheRestOfAPeriodWhoseQuotaItHasUsed() {
+    processors = 1.2;
+    play(40, 1.2, 0.2, 0);
     assertShares(0, 0);
   }
 
@@ -104,8 +112,8 @@ class ProcessorWatchTest implements ProcessorUse {
   }
 
   @Override
-  public int processors() {
-    return 2;
+  public double processors() {
+    return processors;
   }
 
   @Override

@@ -171,7 +171,7 @@ public final class Processor {
   public ProcessorUse use() {
     return new ProcessorUse() {
       @Override
-      public int processors() {
+      public double processors() {
         return cores();
       }
 

@@ -81,6 +81,32 @@ class BurdenTest {
     assertNoLeaderPulls();
   }
 
+  @Test
+  void aLaneGoesBackFromAPullerOfTwoOnlyOnceThatIsShortOfTime() {
+    var lanes = region.stream().flatMap(it -> pulls(it).stream());
+    var lane = lanes.filter(this::isWithItsFirstChoiceAlone).findFirst().orElseThrow();
+    var first = puller(lane);
+    Runnable mend = SlowHost.steal(first, 0.9);
+    feeds.run(3);
+    mend.run();
+    var heir = puller(lane);
+    world.runUntil("it is well", () -> !first.process.replica.isSick());
+
+    feeds.run(5);
+    assertEquals(2, pulls(heir).size());
+
+    SlowHost.occupy(heir, 1);
+    feeds.run(12);
+    assertEquals(List.of(1, 1), List.of(pulls(first).size(), pulls(heir).size()));
+  }
+
+  /** Its column has one leader, and each of the others pulls one lane. */
+  private boolean isWithItsFirstChoiceAlone(LaneId lane) {
+    var order = world.topology.preferenceOrder(region.getFirst().region, lane);
+    return order.getFirst().equals(puller(lane).id)
+        && order.stream().limit(4).allMatch(id -> duties(world.machine(id)) == 1);
+  }
+
   private void assertNoLeaderPulls() {
     for (var leader : leaders()) assertEquals(List.of(), pulls(leader), leader.id.name());
     assertEquals(12, region.stream().filter(Machine::isUp).mapToInt(it -> pulls(it).size()).sum());
