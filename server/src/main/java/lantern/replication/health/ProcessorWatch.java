@@ -90,7 +90,8 @@ final class ProcessorWatch {
       double weight = Math.min(WAITS_FOR_EACH_QUEUED, Math.pow((1 - busy) / busy, 2));
       double behindOthers = weight * Math.max(0, (double) behindNanos / spanNanos - behindItself);
       double share = Math.min((double) stoppedNanos / spanNanos + behindOthers, 1 - busy);
-      long countedNanos = Math.min(spanNanos, LONGEST_SPAN_NANOS);
+      long countedNanos =
+          Math.min(spanNanos, Math.max(0, spanNanos - stoppedNanos) + LONGEST_SPAN_NANOS);
       withheld.note((long) (SECOND_NANOS * share), countedNanos);
       long waitedNanos = Math.min(spanNanos, stoppedNanos + behindNanos);
       waiting.note((long) (SECOND_NANOS * waitedNanos / spanNanos), countedNanos);
