@@ -19,6 +19,7 @@ import lantern.replication.plan.LaneFeed;
 import lantern.replication.relay.copy.Copier;
 import lantern.replication.relay.copy.CopySenders;
 import lantern.replication.relay.duty.Candidacy;
+import lantern.replication.relay.duty.Duty.Role;
 import lantern.replication.relay.duty.Succession;
 import lantern.replication.relay.message.LaneStatus;
 import lantern.replication.relay.message.LaneStatus.Claim;
@@ -84,6 +85,7 @@ final class LaneRelay implements Children.Host {
   private HomeSettings upheld = HomeSettings.NONE;
   private Peers peers;
   private @Nullable Region parentRegion;
+  private boolean wasFinishing;
   private long pulledThrough;
   private long passedOnThrough;
   private long dueNanos = Long.MAX_VALUE;
@@ -309,6 +311,19 @@ final class LaneRelay implements Children.Host {
     return !localLane.isHome() && succession.standing().claim() == Claim.PULLER;
   }
 
+  /** Whether a neighbour's status is a step in a change of puller, for which the lane may wait. */
+  boolean movesDuty(ReplicaId from, LaneStatus status) {
+    return isTakenIn()
+        && peers.get(from) instanceof Peer known
+        && (known.status().claim() != status.claim()
+            || !Objects.equals(known.status().bequest(), status.bequest()));
+  }
+
+  /** It has got all that it was owed since the last tick, and its heir waits to hear that. */
+  boolean hasJustFinished() {
+    return wasFinishing && !intake.isPulling();
+  }
+
   boolean hasGrown() {
     return localLane.position() != passedOnThrough;
   }
@@ -352,6 +367,7 @@ final class LaneRelay implements Children.Host {
     } else if (isKept()) {
       intake.tick(peers, succession.turn(), nowNanos);
     }
+    wasFinishing = succession.duty().role() == Role.RESIGNING && intake.isPulling();
     // A region that is to take this one as its parent waits to see the new path.
     var next = intake.puller() instanceof Puller puller ? puller.nextParentRegion() : null;
     if (!Objects.equals(next, parentRegion)) children.announce();
@@ -384,7 +400,8 @@ final class LaneRelay implements Children.Host {
         localLane.lane().index().isReplayingExpired(),
         DeadEpoch.isUnheard(localLane, nowNanos) && localLane.lane().index().isWhole()
             ? context.home().lineageOf(localLane.lane()).endsOfFormerEpochs().newest(1)
-            : Lineage.NONE);
+            : Lineage.NONE,
+        intake.bequest());
   }
 
   private Path ownPath() {

@@ -80,6 +80,7 @@ public final class Relay implements Endpoint, Wan.Listener {
   private final Set<ReplicaId> reached = new HashSet<>();
   private final Streak draining = new Streak();
   private boolean isFenced;
+  private boolean isDutyMoving;
   private long tickAtNanos;
   private long spreadAtNanos;
   private long lanesDueNanos = Long.MAX_VALUE;
@@ -178,7 +179,8 @@ public final class Relay implements Endpoint, Wan.Listener {
 
   @Override
   public long turn(long nowNanos) {
-    if (nowNanos >= tickAtNanos || context.neighbourhood().hasNews()) tick(nowNanos);
+    if (nowNanos >= tickAtNanos || isDutyMoving || context.neighbourhood().hasNews())
+      tick(nowNanos);
     if (roundTrips.advance(nowNanos)) stirred.addAll(lanes);
     for (var lane : lanes) lane.turnRepair(nowNanos);
     for (var lane : homeLanes) if (lane.hasGrown()) stirred.add(lane);
@@ -191,13 +193,14 @@ public final class Relay implements Endpoint, Wan.Listener {
     }
     for (var lane : stirred) {
       lane.turn(nowNanos);
+      isDutyMoving |= lane.hasJustFinished();
       lanesDueNanos = Math.min(lanesDueNanos, lane.dueNanos());
     }
     spreading.addAll(stirred);
     stirred.clear();
     long nextNanos = Math.min(context.scheduler().turn(nowNanos), spread(nowNanos));
     nextNanos = Math.min(nextNanos, roundTrips.callIfDue(nowNanos));
-    return Math.min(nextNanos, Math.min(tickAtNanos, lanesDueNanos));
+    return isDutyMoving ? nowNanos : Math.min(nextNanos, Math.min(tickAtNanos, lanesDueNanos));
   }
 
   /** Whether every lane is level with the neighbours that can be reached. */
@@ -296,7 +299,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     byId.forEach(
         (id, lane) -> {
           var parent = lane.parent();
-          if (parent != null) {
+          if (parent != null && lane.pullsIn()) {
             feeds.add(new RelayReport.Feed(id, context.topology().regionOf(parent)));
           }
         });
@@ -321,8 +324,9 @@ public final class Relay implements Endpoint, Wan.Listener {
   private void receive(Link link, RelayMessage.Status status, long nowNanos) {
     context.neighbourhood().receive(link, status, nowNanos);
     for (var laneStatus : status.lanes()) {
-      var lane = laneStatus.bulletins().isEmpty() ? null : byId.get(laneStatus.lane());
-      if (lane != null) lane.bulletins().addAll(laneStatus.bulletins(), link::toLocalNanos);
+      if (!(byId.get(laneStatus.lane()) instanceof LaneRelay lane)) continue;
+      lane.bulletins().addAll(laneStatus.bulletins(), link::toLocalNanos);
+      isDutyMoving |= lane.movesDuty(link.peer(), laneStatus);
     }
   }
 
@@ -386,6 +390,7 @@ public final class Relay implements Endpoint, Wan.Listener {
       neighbourhood.wake(nowNanos - tickAtNanos, nowNanos);
     }
     tickAtNanos = nowNanos + RelayTiming.TICK_NANOS;
+    isDutyMoving = false;
     neighbourhood.tick(nowNanos);
     context.pace().follow(neighbourhood.health().waitingShare(), meanLagNanos(nowNanos));
     if (neighbourhood.hasLostAt(nowNanos)) for (var lane : lanes) lane.children().announce();

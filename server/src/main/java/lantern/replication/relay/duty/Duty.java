@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Whether this replica is a lane's puller. The best ranked of those who hear each other is, with no
  * vote, so a region without a majority is still fed. The next best stands by with its links open,
  * and takes over at once if the puller dies. A puller that is alive hands over in steps: the
- * standby says that it is ready, the puller stops at a fence, and only then does the standby begin.
+ * standby says that it is ready, and the puller names it as its heir. The heir subscribes at once,
+ * and has the duty when the puller is owed nothing more.
  */
 public final class Duty {
   public enum Role {
@@ -116,6 +117,12 @@ public final class Duty {
     role =
         switch (role) {
           case FOLLOWER, STANDBY, READY -> {
+            var heir = puller == null ? null : puller.heir();
+            // It has subscribed already, so it takes the lane whatever has become of its rank.
+            if (role == Role.READY && isPulling)
+              yield own.id().equals(heir) ? Role.READY : Role.PULLER;
+            if (heir != null && !heir.equals(own.id()))
+              yield standsBy ? Role.STANDBY : Role.FOLLOWER;
             if (!isBest || unheardPuller) yield standsBy ? Role.STANDBY : Role.FOLLOWER;
             if (puller == null && mayPullerBeUnheard) yield Role.STANDBY;
             if (puller == null && mayHaveUnknownKeepers(nowNanos)) yield Role.STANDBY;

@@ -31,10 +31,14 @@ public final class Takeover {
     this.neighbourhood = neighbourhood;
   }
 
-  /** Call it before the status that tells of a new claim is sent. */
-  public void review(boolean hasDuty, Peers peers, long nowNanos) {
+  /**
+   * Call it before the status that tells of a new claim is sent.
+   *
+   * @param isHeir the last puller has named this replica to all, so no other has taken the duty
+   */
+  public void review(boolean hasDuty, boolean isHeir, Peers peers, long nowNanos) {
     if (hasDuty && !claimed.holds()) {
-      called = peers.all().stream().map(Peer::link).filter(Takeover::isLate).toList();
+      called = peers.all().stream().map(Peer::link).filter(it -> !isHeir && isLate(it)).toList();
       call = neighbourhood.rollCall().open(called);
     }
     claimed.note(hasDuty, nowNanos);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param path how the lane reaches it from other regions, for a neighbour that stands in for it
  * @param isReplayingExpired a replay reads expired events there, and may move to a neighbour
  * @param formerEnd while it does not hear the home, where its copy's previous epoch ended
+ * @param bequest while it resigns, who goes on from its subscription
  */
 public record LaneStatus(
     LaneId lane,
@@ -39,7 +40,8 @@ public record LaneStatus(
     long expiredThrough,
     Path path,
     boolean isReplayingExpired,
-    Lineage formerEnd) {
+    Lineage formerEnd,
+    @Nullable Bequest bequest) {
 
   /** How good a puller it would make, best first. The order is part of the peer format. */
   public enum Fitness {

@@ -178,9 +178,13 @@ public final class RelayCodec {
     out.number(status.turn()).choice(status.claim());
     write(write(out, status.puller()).flag(status.disputed()), status.bulletins());
     write(out, status.piecesWith()).flag(status.isRefilling()).number(status.expiredThrough());
-    boolean isUsual = !status.isReplayingExpired() && status.formerEnd().equals(Lineage.NONE);
+    var bequest = status.bequest();
+    boolean isUsual =
+        !status.isReplayingExpired() && status.formerEnd().equals(Lineage.NONE) && bequest == null;
     if (!status.path().equals(Path.NONE) || !isUsual) write(out, status.path());
     if (!isUsual) status.formerEnd().write(out.flag(status.isReplayingExpired()));
+    if (bequest != null)
+      out.text(bequest.heir().name()).text(bequest.parent().name()).number(bequest.subscription());
   }
 
   private static LaneStatus laneStatus(WireReader in) {
@@ -199,7 +203,13 @@ public final class RelayCodec {
         in.count(),
         in.hasMore() ? path(in) : Path.NONE,
         in.hasMore() && in.flag(),
-        in.hasMore() ? Lineage.read(in) : Lineage.NONE);
+        in.hasMore() ? Lineage.read(in) : Lineage.NONE,
+        in.hasMore() ? bequest(in) : null);
+  }
+
+  private static Bequest bequest(WireReader in) {
+    return new Bequest(
+        new ReplicaId(in.text()), new ReplicaId(in.text()), in.below(Integer.MAX_VALUE));
   }
 
   static void write(WireWriter out, Path path) {

@@ -104,7 +104,8 @@ public final class WanCodec {
               rate(in),
               in.hasMore() && in.flag(),
               in.hasMore() ? in.below(1 << Split.STRIPES) : 0,
-              leftAhead(in));
+              leftAhead(in),
+              in.hasMore() ? id(in) : 0);
       case REQUEST ->
           new Request(
               id(in), in.count(), ranges(in), in.hasMore() ? in.below(Split.STRIPES + 1) : 0);
@@ -148,9 +149,10 @@ public final class WanCodec {
   private static WireWriter write(WireWriter out, Order m) {
     out.number(m.subscription()).logId(m.mark()).number(m.from()).choice(m.stop());
     out.number(m.creditBytes()).number(m.skipRate());
-    if (m.stripesToLeave() == 0 && m.left().equals(LeftAhead.NONE))
+    if (m.stripesToLeave() == 0 && m.left().equals(LeftAhead.NONE) && m.succeeds() == 0)
       return m.mayBeShed() ? out.flag(true) : out;
-    return write(out.flag(m.mayBeShed()).number(m.stripesToLeave()), m.left());
+    write(out.flag(m.mayBeShed()).number(m.stripesToLeave()), m.left());
+    return m.succeeds() == 0 ? out : out.number(m.succeeds());
   }
 
   private static WireWriter write(WireWriter out, Request m) {

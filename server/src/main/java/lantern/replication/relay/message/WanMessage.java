@@ -41,6 +41,8 @@ public sealed interface WanMessage {
    * @param mayBeShed a region that is nearer to the home could send all of it
    * @param stripesToLeave a bit for each stripe that another region is to send
    * @param left what the sender has promised so far, in case it has forgotten
+   * @param succeeds a neighbour's subscription, after whose end this one is to start, or zero. With
+   *     it goes {@link Stop#NOW}, which only a sender that cannot read this field obeys
    */
   record Order(
       int subscription,
@@ -51,7 +53,8 @@ public sealed interface WanMessage {
       long skipRate,
       boolean mayBeShed,
       int stripesToLeave,
-      LeftAhead left)
+      LeftAhead left,
+      int succeeds)
       implements Upstream {
     /** For the whole lane. */
     public Order(
@@ -62,7 +65,22 @@ public sealed interface WanMessage {
         long creditBytes,
         long skipRate,
         boolean mayBeShed) {
-      this(subscription, mark, from, stop, creditBytes, skipRate, mayBeShed, 0, LeftAhead.NONE);
+      this(subscription, mark, from, stop, creditBytes, skipRate, mayBeShed, 0, LeftAhead.NONE, 0);
+    }
+
+    /** What it asks of a sender that knows where the neighbour's subscription has ended. */
+    public Order after(long fence, LeftAhead promised) {
+      return new Order(
+          subscription,
+          mark,
+          Math.max(from, fence),
+          Stop.NO,
+          creditBytes,
+          skipRate,
+          mayBeShed,
+          stripesToLeave,
+          promised,
+          0);
     }
   }
 

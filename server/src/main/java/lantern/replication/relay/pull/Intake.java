@@ -11,6 +11,7 @@ import lantern.replication.relay.duty.Candidacy;
 import lantern.replication.relay.duty.Duty;
 import lantern.replication.relay.duty.Duty.Role;
 import lantern.replication.relay.duty.Takeover;
+import lantern.replication.relay.message.Bequest;
 import lantern.replication.relay.message.Bulletin;
 import lantern.replication.relay.message.LaneStatus.Claim;
 import lantern.replication.relay.message.RelayMessage.Held;
@@ -65,6 +66,7 @@ public final class Intake {
   private final Admissions admissions;
   private final Reassembly reassembly;
   private final Handoff handoff;
+  private final Inheritance inheritance;
   private final Takeover takeover;
 
   /** Only while this replica has the duty, or stands by for it. */
@@ -95,6 +97,7 @@ public final class Intake {
         new Reassembly(
             localLane, tally, admissions, new PullWindow(context, localLane), context.pace());
     this.handoff = new Handoff(context, reassembly);
+    this.inheritance = new Inheritance(context);
     this.takeover = new Takeover(context.neighbourhood());
     this.reunitedAtNanos = nowNanos;
   }
@@ -126,7 +129,16 @@ public final class Intake {
 
   /** See {@link lantern.replication.relay.message.LaneStatus#piecesWith}. */
   public @Nullable ReplicaId piecesWith() {
-    return handoff.piecesWith();
+    return inheritance.isOpen() ? context.self() : handoff.piecesWith();
+  }
+
+  public @Nullable Bequest bequest() {
+    return inheritance.bequest();
+  }
+
+  /** It pulls by its own right, having collected all that its neighbours had. */
+  private boolean isEstablished() {
+    return isPulling() && !inheritance.isOpen();
   }
 
   /** A piece is kept even if it comes after its sender was given up, or the duty has moved. */
@@ -155,11 +167,12 @@ public final class Intake {
   public void tick(Peers peers, int ownTurn, long nowNanos) {
     copier.compareEpochs(peers, context.neighbourhood().isSettled());
     boolean hasRival = peers.puller() != null || peers.bridge() != null;
-    boolean isInCharge = duty.claim() == Claim.PULLER && (isPulling() || !hasRival);
+    inheritance.review(duty.role(), puller, peers, nowNanos);
+    boolean isInCharge = duty.claim() == Claim.PULLER && (isEstablished() || !hasRival);
     var neighbour =
         isInCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers, ownTurn, nowNanos);
     if (duty.claim() != Claim.PULLER) reassembly.leave();
-    takeover.review(duty.claim() == Claim.PULLER, peers, nowNanos);
+    takeover.review(duty.claim() == Claim.PULLER, inheritance.isOpen(), peers, nowNanos);
     handoff.expect(isInCharge && takeover.isSure(), peers, nowNanos);
     noteSides(peers, nowNanos);
     if (duty.role() == Role.FOLLOWER) {
@@ -168,13 +181,15 @@ public final class Intake {
       if (puller == null) {
         puller = new Puller(context, localLane, reassembly, bulletins, tally, nowNanos);
       }
-      puller.tick(obstacle(isInCharge, neighbour, nowNanos) == Obstacle.NONE, nowNanos);
+      boolean mayPull = obstacle(isInCharge, neighbour, nowNanos) == Obstacle.NONE;
+      if (mayPull) inheritance.settle();
+      puller.tick(mayPull, mayKeepInheritance(hasRival, nowNanos), nowNanos);
       if (hasRival && duty.role() == Role.RESIGNING) puller.withdrawOverdueRequests(nowNanos);
     }
     reassembly
         .window()
         .fit(puller == null ? 0 : puller.bytesPerRoundTrip(), reassembly.heldBytes());
-    copier.follow(isPulling() ? null : neighbour, nowNanos);
+    copier.follow(isEstablished() ? null : neighbour, nowNanos);
     handoff.give(duty.claim(), peers, nowNanos);
     admissions.tick(peers, duty.claim() == Claim.PULLER, nowNanos);
   }
@@ -189,6 +204,14 @@ public final class Intake {
   private void closePuller(long nowNanos) {
     if (puller != null) puller.detach(nowNanos);
     puller = null;
+    inheritance.settle();
+  }
+
+  private boolean mayKeepInheritance(boolean hasRival, long nowNanos) {
+    return inheritance.isOpen()
+        && (duty.role() == Role.READY || (duty.role() == Role.PULLER && !hasRival))
+        && !bulletins.isOutranked(context.self(), nowNanos)
+        && !context.neighbourhood().health().mayBeSplit();
   }
 
   private Obstacle obstacle(boolean isInCharge, @Nullable Peer ahead, long nowNanos) {
@@ -199,9 +222,9 @@ public final class Intake {
       return Obstacle.OUTRANKED;
     }
     if (!isInCharge || !takeover.isSure()) return Obstacle.RIVAL;
-    if (!isPulling() && neighbourhood.mayStillBePulled(localLane.id())) return Obstacle.RIVAL;
+    if (!isEstablished() && neighbourhood.mayStillBePulled(localLane.id())) return Obstacle.RIVAL;
     if (ahead != null) return Obstacle.NEIGHBOUR_AHEAD;
-    if (!isPulling() && handoff.isAwaited(nowNanos)) return Obstacle.NEIGHBOUR_HOLDS_PIECES;
+    if (!isEstablished() && handoff.isAwaited(nowNanos)) return Obstacle.NEIGHBOUR_HOLDS_PIECES;
     if (localLane.position() == 0 && mayColumnReturn(nowNanos)) return Obstacle.COLUMN_MAY_RETURN;
     return neighbourhood.health().mayBeSplit() ? Obstacle.MAYBE_SPLIT : Obstacle.NONE;
   }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ParentSubscription {
   private final int id;
   private final Epoch askedIn;
+  private int succeeds;
   private long next;
   private long fence = Offsets.END;
   private Verdict verdict = Verdict.PARKED;
@@ -43,6 +44,11 @@ final class ParentSubscription {
     this.next = from;
     this.movedAtNanos = nowNanos;
     this.orderAtNanos = nowNanos;
+  }
+
+  /** It is to start where a neighbour's ends. The parent passes what lies before, as if lost. */
+  void succeed(int subscription) {
+    succeeds = subscription;
   }
 
   int id() {
@@ -127,20 +133,23 @@ final class ParentSubscription {
       int stripesToLeave,
       long nowNanos) {
     if (roomBytes <= 0) movedAtNanos = nowNanos;
+    if (verdict != Verdict.PARKED || stop != Stop.NO) succeeds = 0;
     var order =
         new Order(
             id,
             mark,
             next,
-            stop,
+            succeeds == 0 ? stop : Stop.NOW,
             Math.max(0, passedBytes + roomBytes),
             skipRate,
             mayBeShed,
             stripesToLeave,
-            left);
+            left,
+            succeeds);
     boolean isNews =
         sent == null
-            || sent.stop() != stop
+            || sent.stop() != order.stop()
+            || sent.succeeds() != succeeds
             || (sent.skipRate() == 0) != (skipRate == 0)
             || sent.mayBeShed() != mayBeShed
             || sent.stripesToLeave() != stripesToLeave;

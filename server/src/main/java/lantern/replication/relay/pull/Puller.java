@@ -7,7 +7,9 @@ import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
 import lantern.replication.history.Mandate;
+import lantern.replication.relay.message.Bequest;
 import lantern.replication.relay.message.Bulletin;
+import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.RelayMessage;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.message.WanCodec;
@@ -74,6 +76,10 @@ public final class Puller {
 
   private int failedSnapshots;
   private boolean mayPull;
+
+  /** Its subscription goes on though it may not pull. */
+  private boolean mayKeep;
+
   private long reportedAtNanos;
 
   Puller(
@@ -203,9 +209,11 @@ public final class Puller {
 
   /**
    * @param mayPull false while it only stands by, or should stop at a fence
+   * @param mayKeep an inherited subscription goes on, though nothing else may be asked for yet
    */
-  void tick(boolean mayPull, long nowNanos) {
+  void tick(boolean mayPull, boolean mayKeep, long nowNanos) {
     this.mayPull = mayPull;
+    this.mayKeep = mayKeep;
     var added = sources.tick(mayPull, nowNanos);
     boolean isDue = RelayTiming.isPollDue(reportedAtNanos, nowNanos);
     for (var source : isDue ? sources.all() : added) report(source, nowNanos);
@@ -258,6 +266,27 @@ public final class Puller {
       if (silentAtNanos > nowNanos) nextNanos = Math.min(nextNanos, silentAtNanos);
     }
     return Math.min(nextNanos, storeAtNanos);
+  }
+
+  /** Call it only once this puller has resigned. Null if no parent is feeding it. */
+  @Nullable Bequest bequeath(ReplicaId heir) {
+    return presentParent() instanceof RemoteSource parent
+            && parent.subscription() instanceof ParentSubscription subscription
+            && isAcceptedBy(parent)
+        ? new Bequest(heir, parent.link().peer(), subscription.id())
+        : null;
+  }
+
+  /** Subscribes where the neighbour did, and returns whether it could. */
+  boolean inherit(Bequest bequest, long nowNanos) {
+    if (isPulling() || !reassembly.followLane() || localLane.position() == 0) return false;
+    for (var source : sources.all()) {
+      if (source.link().peer().equals(bequest.parent()) && policy.isUsable(source, nowNanos)) {
+        subscribe(source, nowNanos).succeed(bequest.subscription());
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Expects nothing more from any source. What has arrived stays with the lane. */
@@ -327,11 +356,14 @@ public final class Puller {
             && preferred.subscription() == null
             && policy.isUsable(preferred, nowNanos);
     var parent = willDo ? preferred : policy.chooseFirst(nowNanos);
-    if (parent == null) return;
+    if (parent != null) subscribe(parent, nowNanos);
+  }
+
+  private ParentSubscription subscribe(RemoteSource parent, long nowNanos) {
     state = new Following(parent);
     report(parent, nowNanos); // The sender must know which side of the region is asking.
     int id = context.random().nextInt(1, Integer.MAX_VALUE);
-    parent.subscribe(id, localLane.mark().epoch(), reassembly.takeTail(), nowNanos);
+    return parent.subscribe(id, localLane.mark().epoch(), reassembly.takeTail(), nowNanos);
   }
 
   /** Decides whether a source should go on with what it owes. */
@@ -343,7 +375,7 @@ public final class Puller {
       state = new Leaving(source, move.to());
       changes.leaving(move.reason());
     }
-    boolean stays = isOpen && move == null;
+    boolean stays = isOpen ? move == null : mayKeep && isLeading(source);
     if (!sources.isHeard(source, nowNanos) && !(stays && mayYetAnswer(source, nowNanos))) {
       if (isOpen) changes.leaving(Reason.SILENT);
       if (!source.dismiss(nowNanos)) return;
@@ -354,6 +386,13 @@ public final class Puller {
       else if (!stays) subscription.stop(whenToStop(source, subscription, nowNanos));
       else if (needsNewVerdict(source, subscription)) subscription.stop(Stop.NOW);
     }
+  }
+
+  /** Whether it is still open, and no neighbour's copy has taken the lane past it. */
+  private boolean isLeading(RemoteSource source) {
+    return source.isSubscribed()
+        && source.subscription() instanceof ParentSubscription subscription
+        && (!isAcceptedBy(source) || localLane.position() < Offsets.position(subscription.next()));
   }
 
   /** A lane with no room takes word of expiry from another epoch only on proof that it is later. */

@@ -91,10 +91,20 @@ public final class Children {
       advertise(child, nowNanos);
     }
     boolean wasSubscribed = child.isSubscribed();
-    child.receive(message, nowNanos);
+    child.receive(message instanceof Order order ? placed(order, link) : message, nowNanos);
     if (!maySendTo(child, nowNanos)) child.refuse();
     if (message instanceof Order && !wasSubscribed && child.isSubscribed()) replaceOthers(child);
     if (!(message instanceof WanMessage.Report)) context.scheduler().add(child);
+  }
+
+  /** An heir's order starts at its predecessor's fence, which only this replica knows in time. */
+  private Order placed(Order order, WanLink from) {
+    if (order.succeeds() == 0) return order;
+    for (var other : children.values()) {
+      if (other.outflow(order.succeeds()) instanceof Outflow former
+          && other.link().region().equals(from.region())) return former.handOver(order);
+    }
+    return order;
   }
 
   /** Sends nothing more to these pullers, not even what they have asked for. */

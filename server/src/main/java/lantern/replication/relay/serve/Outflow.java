@@ -50,6 +50,9 @@ final class Outflow {
   /** It was over by the puller's last order, so it did not end for want of orders. */
   private boolean wasLeft;
 
+  /** The one subscription that may go on from this one's fence, or zero. */
+  private int successor;
+
   Outflow(Order first, LocalLane localLane, BacklogPace pace, long nowNanos) {
     this.id = first.subscription();
     this.localLane = localLane;
@@ -124,6 +127,16 @@ final class Outflow {
     if (verdict == Verdict.ACCEPTED) next = Math.min(fence, Offsets.roundUp(next));
     fence = Math.min(fence, next);
     entries.release();
+  }
+
+  /**
+   * Ends it for an order that succeeds it, and returns that order as it is to be obeyed. Any other
+   * successor's stays an order to stop.
+   */
+  Order handOver(Order order) {
+    if (successor == 0) successor = order.subscription();
+    end();
+    return successor == order.subscription() ? order.after(fence, left) : order;
   }
 
   /** The entry at the cursor, if some of it may be sent now. */

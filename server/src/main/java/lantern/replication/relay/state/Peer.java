@@ -2,7 +2,9 @@ package lantern.replication.relay.state;
 
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Link;
+import lantern.replication.relay.message.Bequest;
 import lantern.replication.relay.message.LaneStatus;
+import org.jspecify.annotations.Nullable;
 
 /** A neighbour as one lane sees it. */
 public record Peer(Link link, Rank rank, LaneStatus status) {
@@ -12,6 +14,11 @@ public record Peer(Link link, Rank rank, LaneStatus status) {
 
   public boolean isPuller() {
     return status.claim() == LaneStatus.Claim.PULLER;
+  }
+
+  /** The neighbour that it is handing the lane to, if any. */
+  public @Nullable ReplicaId heir() {
+    return status.bequest() instanceof Bequest bequest ? bequest.heir() : null;
   }
 
   /** A replica's claim to be the puller. All agree on the order, even if their configs differ. */

@@ -53,7 +53,8 @@ class RelayCodecTest {
                       7,
                       new WanMessage.Path(List.of(REGION), 4),
                       true,
-                      Lineage.NONE.with(ENTRY)))),
+                      Lineage.NONE.with(ENTRY),
+                      new Bequest(ID, ID, 3)))),
           new RelayMessage.Held(
               LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
           new RelayMessage.AskAdmitted(LANE),

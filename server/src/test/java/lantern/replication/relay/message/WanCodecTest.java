@@ -156,7 +156,7 @@ class WanCodecTest {
   }
 
   @Test
-  void soDoesWhatIsSaidOfStripes() {
+  void soDoesWhatIsSaidOfStripesAndHeirs() {
     var left = LeftAhead.of(0b101, 9);
     var nobody = WanMessage.Shedding.NOBODY;
     var ranges = List.of(new Range(10, 20), new Range(1L << 40, 1L << 41));
@@ -164,7 +164,18 @@ class WanCodecTest {
     for (var message :
         List.of(
             new WanMessage.Order(
-                7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, false, 1, left),
+                7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, false, 1, left, 0),
+            new WanMessage.Order(
+                7,
+                MARK,
+                Offsets.startOf(2),
+                WanMessage.Stop.SOON,
+                3,
+                4,
+                false,
+                0,
+                LeftAhead.NONE,
+                6),
             new WanMessage.Progress(7, Verdict.PARKED, 1, Offsets.END, 3, null, 5, 6, nobody, left),
             new WanMessage.Request(5, 6, ranges, 2))) {
       byte[] bytes = CODEC.write(message);

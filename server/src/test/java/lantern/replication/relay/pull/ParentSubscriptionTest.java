@@ -6,6 +6,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
+import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneIndex;
 import lantern.base.log.MemoryLog;
@@ -16,6 +17,7 @@ import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.Ranges.Range;
 import lantern.replication.relay.message.WanMessage.Progress;
 import lantern.replication.relay.message.WanMessage.Shedding;
+import lantern.replication.relay.message.WanMessage.Stop;
 import lantern.replication.relay.message.WanMessage.Verdict;
 import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.LocalLane;
@@ -40,6 +42,19 @@ class ParentSubscriptionTest {
 
     assertEquals(
         List.of(entry(1), entry(3)), reassembly.takeHoles(Offsets.END, Long.MAX_VALUE).ranges());
+  }
+
+  /** It would send again all that the last puller has been sent. */
+  @Test
+  void aParentThatCannotTellWhereTheLastSubscriptionEndedIsToldToSendNothing() {
+    parent.succeed(7);
+
+    var order = parent.order(Entry.NONE.logId(), 999, 0, false, 0, 0);
+
+    assertEquals(7, order.succeeds());
+    assertEquals(Stop.NOW, order.stop());
+    hear(4, LeftAhead.NONE);
+    assertEquals(Stop.NO, parent.order(Entry.NONE.logId(), 999, 0, false, 0, 0).stop());
   }
 
   private void hear(long nextPosition, LeftAhead left) {

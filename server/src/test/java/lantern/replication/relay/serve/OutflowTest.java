@@ -54,11 +54,42 @@ class OutflowTest {
     lisbon.lane().adopt(second);
     lisbon.lane().adopt(Pair.after(second, 10));
     var left = LeftAhead.of(1 << Split.stripeOf(2), 9);
-    var order = new Order(1, sydney.mark(), Offsets.startOf(2), Stop.NO, 999, 0, false, 0, left);
+    var order = new Order(1, sydney.mark(), Offsets.startOf(2), Stop.NO, 999, 0, false, 0, left, 0);
     var outflow = new Outflow(order, lisbon, new BacklogPace(0), 0);
     outflow.obey(order, 0, 0);
 
     assertEquals(3, outflow.due(0).position());
+  }
+
+  @Test
+  void onlyOneSubscriptionGoesOnFromAFence() {
+    var lisbon = holdingTheFirstEntry("lisbon");
+    lisbon.lane().adopt(Pair.after(FIRST, 10));
+    var former = subscribe(sydney, lisbon);
+    former.pass(former.due(0), 1);
+
+    var first = former.handOver(succeeding(2));
+
+    assertTrue(former.isOver());
+    assertEquals(Offsets.startOf(3), first.from());
+    assertEquals(Stop.NO, first.stop());
+    assertEquals(first, former.handOver(succeeding(2)));
+    assertEquals(Stop.NOW, former.handOver(succeeding(3)).stop());
+  }
+
+  @Test
+  void itKeepsWhatWasPromisedToTheLastOne() {
+    var left = LeftAhead.of(1, 9);
+    var former = subscribe(sydney, holdingTheFirstEntry("lisbon"));
+    former.obey(
+        new Order(1, sydney.mark(), Offsets.startOf(2), Stop.NO, 999, 0, false, 0, left, 0), 0, 0);
+
+    assertEquals(left, former.handOver(succeeding(2)).left());
+  }
+
+  private Order succeeding(int id) {
+    return new Order(
+        id, sydney.mark(), Offsets.startOf(2), Stop.NOW, 999, 0, false, 0, LeftAhead.NONE, 1);
   }
 
   private static Outflow subscribe(LocalLane child, LocalLane parent) {
