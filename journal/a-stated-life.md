@@ -54,23 +54,30 @@ What is left cannot be avoided. Two machines on a wrongly raised file, or one on
 - A replaced home that is emptied, or restored from an earlier life, waits while only a region with a stale file is in reach.
 - Greetings, tunnels' credentials, the fence's message and a lane's configuration each gain trailing fields, which 0.8.0 skips.
 
+## Three choices that were taken back
+
+The design first left three cases in which 0.8.0 did better. Each seemed a choice between losing events and stopping a sound home. Each needed one more stated fact instead.
+
+| Case | The fact |
+|---|---|
+| [A region restarts on the old file](bugs/stale-restart-forgets-the-fence.md) | Most of its folders record the life, at their own addresses |
+| [Two sites share a number](bugs/two-sites-share-a-life.md) | The epoch in which a region hears the machines that it lists |
+| [An unconfirmed home is given up](bugs/unconfirmed-home-serves-on.md) | The same |
+
 ## What no design can fix
 
 Each of these looks, from every process that takes part, like a sound history. A second reader, which is a model, refuted two further claims, which are now in the next section.
 
 | Case | Why |
 |---|---|
-| An old home serves until it reaches a region that knows, and a cluster of one region has none | It sees a cut, through which it must serve |
+| An old home serves until it reaches a region that knows, and [a cluster of one region](bugs/unfenced-home-serves-on.md) has none | It sees a cut, through which it must serve |
 | Old machines of 0.7.0 are refused, but not stopped | That release has no message that stops it |
-| A region with the old file, no copy of the new life and no peer that knows takes the old machines for the home | Nothing that it holds or hears has changed |
+| [A region](bugs/stale-region-feeds-the-old-home.md) with the old file, no copy of the new life and no peer that knows takes the old machines for the home | Nothing that it holds or hears has changed |
 | The same, if its file is new, but the old machines are back at the listed addresses with their old file. It refuses them, and does not stop them | That is one machine on a wrongly raised file |
 
 ## What is left by choice
 
 | Case | The other choice, and its price |
 |---|---|
-| A home that began with `--unconfirmed` and was given up serves its own clients, until a file has its number or a later one | It looks like the real replacement, beside regions that have yet to get the file. Release 0.8.0 stopped it if the listed home was a replacement too, and so sometimes stopped a sound one. This design loses its clients' events instead |
-| A restore onto new machines, or `serve --form` on them, fences nobody unless the number is raised | A marked folder could refuse an unraised number. Every restore in place would then need a new file in every region |
-| Two sites that begin under one number never fence each other, if [the order's check](bugs/confirmed-and-given-up.md) misses that | A confirmed home could stop when a region lists other machines. A stale file would then stop a home that has moved |
-| A region on an old file does not stop the old machines [while the new home is down](bugs/stale-restart-forgets-the-fence.md) | It could believe its folder alone, as 0.8.0 did. A drill's folder would then stop a sound home |
+| A restore, or `serve --form`, under an unraised number stops the former machines only if [it has other addresses](bugs/unfenced-home-serves-on.md) | A marked folder could refuse an unraised number. Every restore in place would then need a new file in every region |
 | For a home that 0.8.0 replaced, a folder from a drill of that release can still fence it, unless the folder was copied or is suspect, and the home answers | That record has no second source. Raising the number and marking the folders cures it |

@@ -24,7 +24,7 @@ One check is new: a region that knows of a life passes no publish to an earlier 
 
 | Fault | Now |
 |---|---|
-| A replacement that was given up is shunned, but not stopped | It never forms. With `--unconfirmed` it [still serves](bugs/given-up-replacement-never-stops.md) |
+| A replacement that was given up is shunned, but not stopped | It never forms. With `--unconfirmed` it [stops](bugs/unconfirmed-home-serves-on.md) |
 | A restore or damage erases a region's record of replaced homes, so nothing fences the old machines | `ReplacedHomeTest#aRegionStillKnowsWhateverBefallsItsFoldersWhileTheNewHomeIsDown` |
 | Nothing fences a home that every region has forgotten | `ReplacedHomeTest#soDoesOneThatNeverMetTheNewHome` |
 | A restore onto new machines fences nobody | It does under a raised number: `RestoredLifeTest#aRestoreOntoNewMachinesFencesTheOldOnes` |

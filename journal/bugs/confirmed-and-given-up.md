@@ -8,6 +8,6 @@
 
 **Fix.** It is also used once a replica's file lists none of the machines that it heard confirmed in it. The order is then refused, with the next number.
 
-**What is left.** A region that has restarted since has forgotten that, and a restore needs no order. Both need an operator who gives one number to two sites, which the guide forbids.
+**What is left.** A region that has restarted since has forgotten that, and a restore needs no order. The first site [then stops](two-sites-share-a-life.md).
 
 **Test.** `NewLifeTest.orUnderOneThatOtherMachinesWereConfirmedIn`.

@@ -10,4 +10,4 @@
 
 **Test.** `NewLifeTest#aReplacementThatWasGivenUpAcknowledgesNothing`, and `#norDoesItOnceOtherMachinesAreListedUnderItsNumber`.
 
-**What stays open,** as `unconfirmed-home-serves-on`. One that is ordered with `--unconfirmed` serves its own clients until some region's file has its number or a later one. It hears just what the real replacement hears from a region that has yet to get the file, and that one must go on. `NewLifeTest#norDoesOneThatBeganUnconfirmed` shows it, and is marked.
+One that is ordered with `--unconfirmed` needed [a fix of its own](unconfirmed-home-serves-on.md).

@@ -28,6 +28,9 @@ final class FenceJudge implements Watcher {
   /** The old machines whose fence has reached their disks. */
   private final Set<Machine> fencedForGood = new HashSet<>();
 
+  /** Until a region has confirmed it, a home that began with no confirmation may have to stop. */
+  private final Set<Machine> confirmed = new HashSet<>();
+
   private Map<Reach, Long> reachesSinceNanos = Map.of();
   private boolean isSurveying;
 
@@ -71,6 +74,8 @@ final class FenceJudge implements Watcher {
     boolean isFenced = process.isFenced();
     require(!isFenced || !process.isReady(), "a fenced replica serves nobody");
     if (!machine.isOld) {
+      if (process.replica.fence().shown().isConfirmed()) confirmed.add(machine);
+      else if (!machine.hasCommittedItsHome()) confirmed.remove(machine);
       require(!isFenced || isMisplaced(process), "a sound home is never fenced");
       return;
     }
@@ -86,6 +91,7 @@ final class FenceJudge implements Watcher {
     int present = world.topology.life(machine.region);
     if (process.topology.life(machine.region) != present) return true;
     if (present == Lives.FIRST) return false;
+    if (world.orders.waivedConfirmationFor(machine) && !confirmed.contains(machine)) return true;
     var folder = process.disk.life().kept();
     // An empty folder stops while it records the number that its file has just been given.
     if (!machine.hasCommittedItsHome() && !folder.isFenced()) return true;

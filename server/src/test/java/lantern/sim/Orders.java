@@ -67,6 +67,10 @@ public final class Orders {
     return refusal;
   }
 
+  boolean waivedConfirmationFor(Machine machine) {
+    return needNoConfirmation.contains(machine);
+  }
+
   /** From now on only the command forms a region, and a careless operator keeps repeating it. */
   public void keepGiving() {
     areWaived = false;

@@ -168,14 +168,18 @@ final class StatusScreen {
   private static String lives(ClusterView view) {
     var raised =
         view.regions().stream()
-            .map(
-                it ->
-                    Map.entry(
-                        it.region(), LifeView.highest(view.states(), it.region(), LifeView::known)))
+            .map(it -> Map.entry(it.region(), lifeOf(it, view)))
             .filter(it -> it.getValue() > Lives.FIRST)
             .map(it -> it.getKey() + " " + it.getValue())
             .collect(joining(", "));
     return raised.isEmpty() ? "" : "Lives: " + raised + ".";
+  }
+
+  /** An only region has no other to confirm its life. */
+  private static int lifeOf(RegionView home, ClusterView view) {
+    if (view.regions().size() > 1)
+      return LifeView.highest(view.states(), home.region(), LifeView::known);
+    return home.states().stream().mapToInt(ReplicaState::life).reduce(Lives.FIRST, Math::max);
   }
 
   /** One row for each home that was replaced. */

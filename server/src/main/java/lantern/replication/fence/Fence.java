@@ -1,7 +1,6 @@
 package lantern.replication.fence;
 
 import static java.util.Comparator.comparing;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -56,7 +55,6 @@ public final class Fence implements Endpoint {
 
   private record Site(Region home, int life) {}
 
-  private final ReplicaId self;
   private final Region home;
   private final Topology topology;
   private final Logs logs;
@@ -64,6 +62,7 @@ public final class Fence implements Endpoint {
   private final Network network;
   private final FenceLinks links;
   private final KnownLives known;
+  private final ClaimCheck claims;
 
   /** Where this replica's file listed each raised life when it first heard that confirmed. */
   private final Map<Site, List<String>> sites = new LinkedHashMap<>();
@@ -72,13 +71,11 @@ public final class Fence implements Endpoint {
 
   private long tickAtNanos;
   private long ticks;
+  private long formsUntilTick;
   private long waivedUntilNanos;
   private int usedLife = Lives.FIRST;
   private boolean hasAnswer;
   private boolean hasNews;
-
-  /** Another region has this life's number for other machines. */
-  private boolean isDisowned;
 
   /** What the folder holds, or is about to. */
   private volatile FolderLife life;
@@ -96,15 +93,15 @@ public final class Fence implements Endpoint {
       Network network,
       RandomGenerator random,
       long nowNanos) {
-    this.self = self;
     this.home = topology.regionOf(self);
     this.topology = topology;
     this.logs = logs;
     this.folder = folder;
     this.network = network;
     this.links = new FenceLinks(self, topology, network, random, nowNanos);
-    this.known = new KnownLives(topology, folder.wasCopy());
+    this.claims = new ClaimCheck(self, topology, network);
     this.life = this.asked = folder.kept();
+    this.known = new KnownLives(self, topology, folder, network.addressesOf(self).hashCode());
     this.tickAtNanos = nowNanos;
     this.waivedUntilNanos = nowNanos;
   }
@@ -232,7 +229,7 @@ public final class Fence implements Endpoint {
   public Optional<String> trouble() {
     if (life.isFenced())
       return Optional.of(FenceAdvice.ended(home, life, topology.lives(), own.isEmpty()));
-    if (isFenced && isDisowned) return Optional.of(FenceAdvice.disowned(home, life));
+    if (life.isDisowned()) return Optional.of(FenceAdvice.disowned(home, life));
     if (isFenced)
       return Optional.of(FenceAdvice.atOdds(home, life, own.tenure().life(), topology.lives()));
     return mayBegin()
@@ -247,16 +244,10 @@ public final class Fence implements Endpoint {
   /** The machines of replaced homes that are in touch with this replica. */
   public List<OldMachine> oldMachines(long nowNanos) {
     return links.answering(nowNanos).stream()
-        .filter(call -> isOld(requireNonNull(call.heard)))
-        .map(Fence::asOldMachine)
+        .filter(call -> isOld(call.word()))
+        .map(call -> OldMachine.of(call.link.peer(), call.word()))
         .distinct()
         .toList();
-  }
-
-  private static OldMachine asOldMachine(Call call) {
-    var heard = requireNonNull(call.heard);
-    var state = heard.isFenced() ? OldMachine.State.FENCED : OldMachine.State.RUNNING;
-    return new OldMachine(heard.home(), heard.tenure(), call.link.peer(), state);
   }
 
   private boolean isOld(FenceMessage peer) {
@@ -271,18 +262,30 @@ public final class Fence implements Endpoint {
     var message = FenceMessage.decode(in);
     if (!(links.hear(link, message).orElse(null) instanceof Call call)) return;
     hasNews = true;
-    hear(call);
+    if (isListed(call)) hear(call);
+    judgeClaim(nowNanos);
+  }
+
+  private boolean isListed(Call call) {
+    var peer = call.link.peer();
+    return topology.has(peer) && topology.regionOf(peer).equals(call.word().home());
+  }
+
+  private List<Call> listedCalls(long nowNanos) {
+    return links.answering(nowNanos).stream().filter(this::isListed).toList();
+  }
+
+  private void judgeClaim(long nowNanos) {
+    life = life.with(claims.judge(life, own, ticks < formsUntilTick, listedCalls(nowNanos)));
     judgeOwn();
   }
 
   private void hear(Call call) {
-    var peer = call.link.peer();
-    var word = requireNonNull(call.heard);
-    if (!topology.has(peer) || !topology.regionOf(peer).equals(word.home())) return;
+    var word = call.word();
     if (call.dialled != null) learnFrom(word);
     if (!call.link.pipe().isProven()) return;
     word.lives().forEach(theirs -> known.secondLog(theirs.home(), theirs.known()));
-    if (confirms(call)) life = life.confirmed();
+    if (word.home().equals(home)) known.noteSeen(call.link.peer(), word.lives());
   }
 
   /** Takes the answer of a replica that was dialled at the address which the config file gives. */
@@ -297,17 +300,15 @@ public final class Fence implements Endpoint {
     if (!isAbroad) return;
     hasAnswer = true;
     if (answer.isConfirmed() && answer.life() > Lives.FIRST)
-      sites.putIfAbsent(new Site(answer.home(), answer.life()), addressesIn(answer.home()));
+      sites.putIfAbsent(new Site(answer.home(), answer.life()), claims.addressesIn(answer.home()));
     if (answer.holding().works() && answer.isConfirmed())
       known.noteUsed(answer.home(), answer.life());
     if (speaksForItsHome(answer)) former = former.finding(answer.home(), answer.holding().tenure());
     var ours = answer.on(home);
     usedLife = Math.max(usedLife, ours.used());
-    if (listsThisMachine(answer)) return;
     // A file that has both raised the number and dropped all these machines needs no second.
-    if (ours.filed() > life.number() && listsOnlyOthers(answer)) known.learn(home, ours.filed());
-    if (life.number() == Lives.FIRST) return;
-    isDisowned |= answer.hasBegun() && ours.filed() == life.number() && hasBegun();
+    if (ours.filed() > life.number() && claims.listsOnlyOthers(answer))
+      known.learn(home, ours.filed());
   }
 
   /** One machine that was formed alone, by mistake, does not. */
@@ -315,30 +316,6 @@ public final class Fence implements Endpoint {
     var listed = topology.replicas(answer.home());
     return answer.holding().works()
         && 2 * answer.holding().voters().stream().filter(listed::contains).count() > listed.size();
-  }
-
-  /** A caller has shown where it lists this replica by dialling. */
-  private boolean confirms(Call call) {
-    var word = requireNonNull(call.heard);
-    if (!word.hasBegun() || topology.life(home) != life.number()) return false;
-    if (word.home().equals(home)) return word.isConfirmed() && word.life() == life.number();
-    return word.on(home).filed() == life.number()
-        && (call.dialled == null || listsThisMachine(word));
-  }
-
-  private boolean listsOnlyOthers(FenceMessage answer) {
-    return !answer.homeAddresses().isEmpty()
-        && Collections.disjoint(answer.homeAddresses(), addressesIn(home));
-  }
-
-  private List<String> addressesIn(Region region) {
-    return topology.replicas(region).stream()
-        .flatMap(it -> network.addressesOf(it).stream())
-        .toList();
-  }
-
-  private boolean listsThisMachine(FenceMessage answer) {
-    return !Collections.disjoint(answer.yourAddresses(), network.addressesOf(self));
   }
 
   /** It sets no time of its own: the turns that consensus takes are frequent enough. */
@@ -353,7 +330,7 @@ public final class Fence implements Endpoint {
 
   /** Machines that were confirmed may have begun out of reach, so no others get their number. */
   private boolean spendIfLeft(Site site, List<String> addresses) {
-    if (topology.has(site.home) && !Collections.disjoint(addresses, addressesIn(site.home)))
+    if (topology.has(site.home) && !Collections.disjoint(addresses, claims.addressesIn(site.home)))
       return topology.life(site.home) > site.life;
     known.noteUsed(site.home, site.life);
     return true;
@@ -363,15 +340,17 @@ public final class Fence implements Endpoint {
     tickAtNanos = nowNanos + TICK_NANOS;
     ticks++;
     hasNews = true;
+    if (own.isEmpty() || own.tenure().life() < life.number())
+      formsUntilTick = ticks + PATIENCE_TICKS;
     readLogs(nowNanos);
-    if (own.isEmpty() && life.number() != topology.life(home)) {
+    if (own.isEmpty() && life.number() != topology.life(home))
       life = life.taking(topology.life(home));
-      isDisowned = false;
-    }
+    links.closeMisdialled();
     // An answer that stays the same is not sent again, and this replica's file may have changed.
-    links.answering(nowNanos).forEach(this::hear);
+    listedCalls(nowNanos).forEach(this::hear);
+    life = life.with(known.reviewSeen());
+    judgeClaim(nowNanos);
     links.tick(this::isWorthKeeping, nowNanos);
-    judgeOwn();
   }
 
   private void readLogs(long nowNanos) {
@@ -391,12 +370,15 @@ public final class Fence implements Endpoint {
     if (ticks > LISTEN_TICKS && !drills.contains(copy.id())) former = former.finding(other, copy);
   }
 
-  /** Until its life is confirmed, a replica goes on looking for one that has the new file. */
+  /**
+   * A replica goes on looking for a region that confirms its life, and for neighbours that have
+   * seen what its folder has.
+   */
   private boolean isWorthKeeping(Call call) {
-    var heard = requireNonNull(call.heard);
+    var heard = call.word();
     return heard.holding().works()
         && !isOld(heard)
-        && (life.isConfirmed() || home.equals(call.dialled));
+        && (home.equals(call.dialled) ? !known.needsNeighbours() : life.isConfirmed());
   }
 
   private void endFirstLife() {
@@ -407,10 +389,9 @@ public final class Fence implements Endpoint {
     if (life.isConfirmed()) known.learn(home, life.number());
     if (former.hasEnded(own.tenure().id())) endFirstLife();
     life = life.endedBy(known.of(home));
-    isDisowned &= !life.isConfirmed();
     if (!life.equals(asked)) folder.keep(asked = life);
     boolean isAtOdds = Math.max(topology.life(home), own.tenure().life()) > life.number();
-    boolean isBarred = life.isFenced() || isDisowned || (isAtOdds && !own.isEmpty());
+    boolean isBarred = life.isFenced() || life.isDisowned() || (isAtOdds && !own.isEmpty());
     boolean wasFenced = isFenced;
     // No entry of a life may be stored before its number is.
     isFenced = isBarred || folder.kept().number() != life.number();
@@ -420,36 +401,47 @@ public final class Fence implements Endpoint {
   private Stream<FenceMessage> answersFrom(Region region, long nowNanos) {
     return links.answering(nowNanos).stream()
         .filter(call -> region.equals(call.dialled))
-        .map(call -> requireNonNull(call.heard));
+        .map(Call::word);
+  }
+
+  /** The home as it works at the addresses and in the life that this replica has for it. */
+  private Holding atWork(Region region, long nowNanos) {
+    return answersFrom(region, nowNanos)
+        .filter(it -> it.isConfirmed() && it.lifeOrFirst() == known.admitted(region))
+        .filter(it -> speaksForItsHome(it) && !isOld(it))
+        .map(FenceMessage::holding)
+        .findAny()
+        .orElse(Holding.EMPTY);
   }
 
   private FenceMessage messageFor(Call call, long nowNanos) {
     var peer = call.link.peer();
     var told = former;
-    long yours = 0;
+    var copy = Tenure.UNNAMED;
+    var listed = Holding.EMPTY;
     long successor = 0;
-    // Release 0.8.0 knows no numbers, and stops only if it is told that its tenure has ended.
-    if (call.heard instanceof FenceMessage old
-        && old.life() == FenceMessage.UNNUMBERED
-        && topology.has(old.home())) {
-      var theirs = old.home();
-      if (old.tenure() != 0 && known.of(theirs) > Lives.FIRST)
-        told = told.ending(theirs, old.tenure());
-      if (!theirs.equals(home)) yours = logs.copied(theirs).id();
-      if (!theirs.equals(home) && former.wasGivenUp(theirs, old.tenure())) {
-        successor =
-            answersFrom(theirs, nowNanos)
-                .filter(it -> it.holding().works())
-                .mapToLong(FenceMessage::tenure)
-                .findAny()
-                .orElse(0);
+    List<String> homeAddresses = List.of();
+    if (call.heard instanceof FenceMessage heard && topology.has(heard.home())) {
+      var theirs = heard.home();
+      if (!theirs.equals(home)) {
+        copy = logs.copied(theirs);
+        listed = atWork(theirs, nowNanos);
       }
+      if (heard.life() == FenceMessage.UNNUMBERED) {
+        // Release 0.8.0 knows no numbers, and stops only if it is told that its tenure has ended.
+        if (heard.tenure() != 0 && known.of(theirs) > Lives.FIRST)
+          told = told.ending(theirs, heard.tenure());
+        if (former.wasGivenUp(theirs, heard.tenure())) successor = listed.tenure().id();
+      } else if (heard.life() == Lives.FIRST || heard.life() != copy.life()) copy = Tenure.UNNAMED;
+      boolean differs = !listed.isEmpty() && !listed.epoch().equals(heard.holding().epoch());
+      if (differs || topology.life(theirs) > Lives.FIRST)
+        homeAddresses = claims.addressesIn(theirs);
     }
     return new FenceMessage(
         home,
         own,
         folder.kept().isFenced(),
-        yours,
+        copy.id(),
         successor,
         told,
         life.number(),
@@ -457,10 +449,7 @@ public final class Fence implements Endpoint {
         !isFenced && hasBegun(),
         known.raised(),
         topology.has(peer) ? network.addressesOf(peer) : List.of(),
-        call.heard instanceof FenceMessage heard
-                && topology.has(heard.home())
-                && topology.life(heard.home()) > Lives.FIRST
-            ? addressesIn(heard.home())
-            : List.of());
+        homeAddresses,
+        listed.epoch());
   }
 }

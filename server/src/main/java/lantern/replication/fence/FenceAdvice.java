@@ -18,8 +18,8 @@ final class FenceAdvice {
   }
 
   static String disowned(Region home, FolderLife life) {
-    return "it is fenced: another region's config file lists other machines for life %d of %s. If you gave this replica up, stop it. If it is the right one, give every region the file that lists it, and it goes on"
-        .formatted(life.number(), home);
+    return "it is fenced: another region takes other machines for %s. If you gave this replica up, stop it. If it is the right one, stop those, and give every region the file that lists it for life %d. It then goes on. If no other region is left, mark its folder as restored"
+        .formatted(home, life.number());
   }
 
   static String atOdds(Region home, FolderLife life, int logged, Lives file) {

@@ -1,5 +1,6 @@
 package lantern.replication.fence;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -48,12 +49,19 @@ final class FenceLinks {
     /** The region that was dialled. Null if the other end dialled. */
     final @Nullable Region dialled;
 
+    /** Where the config file listed the peer when it was dialled. */
+    private List<String> addresses = List.of();
+
     @Nullable FenceMessage heard;
     private @Nullable FenceMessage told;
 
     private Call(Link link, @Nullable Region dialled) {
       this.link = link;
       this.dialled = dialled;
+    }
+
+    FenceMessage word() {
+      return requireNonNull(heard);
     }
 
     boolean isAnswering(long nowNanos) {
@@ -104,8 +112,16 @@ final class FenceLinks {
       replicas.remove(self);
       if (!replicas.isEmpty()) rotas.put(region, new Rota(replicas, nowNanos));
     }
+    closeMisdialled();
+  }
+
+  /** A link outlives its address, and both its ends would take the other for the listed machine. */
+  void closeMisdialled() {
     for (var call : calls.values()) {
-      if (call.dialled != null && !topology.has(call.link.peer())) call.link.close();
+      var peer = call.link.peer();
+      if (call.dialled == null) continue;
+      if (!topology.has(peer) || !call.addresses.equals(network.addressesOf(peer)))
+        call.link.close();
     }
   }
 
@@ -164,6 +180,7 @@ final class FenceLinks {
 
   private void dial(ReplicaId id) {
     var call = new Call(network.dial(id, Service.FENCE), topology.regionOf(id));
+    call.addresses = network.addressesOf(id);
     calls.put(call.link, call);
     ungreeted.add(call);
   }

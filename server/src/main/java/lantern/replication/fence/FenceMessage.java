@@ -5,6 +5,7 @@ import lantern.base.cluster.Lives;
 import lantern.base.cluster.Region;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.base.topic.Epoch;
 import lantern.replication.history.Tenure;
 
 /**
@@ -12,13 +13,16 @@ import lantern.replication.history.Tenure;
  * 0.8.0 sends and reads it only up to {@code former}.
  *
  * @param isFenced the sender's fence is on its disk
- * @param yours for 0.8.0: the tenure in the sender's copy of the receiver's home, or 0
+ * @param yours the tenure in the sender's copy of the receiver's home, if the receiver runs 0.8.0
+ *     or both are of one raised life. Otherwise 0
  * @param successor for 0.8.0: the heir that works where the sender lists that home, or 0
  * @param life that of the sender's folder, or {@link #UNNUMBERED}
  * @param hasBegun it is not fenced, and its life is confirmed or in its log
  * @param lives of the homes for which it has any number above 1
  * @param yourAddresses where the sender's config file lists the receiver
- * @param homeAddresses where it lists all of the receiver's home, if it raises that home's life
+ * @param homeAddresses where it lists all of the receiver's home, if it raises that home's life or
+ *     hears it in another epoch
+ * @param yourEpoch that in which the receiver's home works where the sender lists it, or none
  */
 record FenceMessage(
     Region home,
@@ -32,12 +36,17 @@ record FenceMessage(
     boolean hasBegun,
     List<HomeLife> lives,
     List<String> yourAddresses,
-    List<String> homeAddresses) {
+    List<String> homeAddresses,
+    Epoch yourEpoch) {
   /** The sender runs 0.8.0. */
   static final int UNNUMBERED = 0;
 
   long tenure() {
     return holding.tenure().id();
+  }
+
+  boolean hearsTheHome() {
+    return !yourEpoch.equals(Epoch.NONE);
   }
 
   int lifeOrFirst() {
@@ -74,7 +83,8 @@ record FenceMessage(
         isNumbered && in.flag(),
         isNumbered ? in.list(() -> HomeLife.read(in)) : List.of(),
         isNumbered ? in.packed(in::text) : List.of(),
-        in.hasMore() ? in.packed(in::text) : List.of());
+        isNumbered ? in.packed(in::text) : List.of(),
+        isNumbered ? new Epoch(in.int64()) : Epoch.NONE);
   }
 
   byte[] encode() {
@@ -85,7 +95,6 @@ record FenceMessage(
     former.write(out.int64(yours).int64(successor).int64(0));
     out.number(life).flag(isConfirmed).flag(hasBegun);
     out.list(lives, it -> it.write(out)).packed(yourAddresses, out::text);
-    if (!homeAddresses.isEmpty()) out.packed(homeAddresses, out::text);
-    return out.toBytes();
+    return out.packed(homeAddresses, out::text).int64(yourEpoch.value()).toBytes();
   }
 }

@@ -12,18 +12,23 @@ import lantern.replication.history.Tenure;
  * @param filed the number in its config file
  * @param known the highest that two sources have stated, here or at a replica that it has dialled
  * @param used the latest in which it has heard that home work, or that its copy of the log records
+ * @param seen the latest that was both known and used here, by its folder too
  */
-public record HomeLife(Region home, int filed, int known, int used) {
+public record HomeLife(Region home, int filed, int known, int used, int seen) {
   static HomeLife first(Region home) {
-    return new HomeLife(home, Lives.FIRST, Lives.FIRST, Lives.FIRST);
+    return new HomeLife(home, Lives.FIRST, Lives.FIRST, Lives.FIRST, Lives.FIRST);
   }
 
   static HomeLife read(WireReader in) {
     return new HomeLife(
-        new Region(in.text()), Tenure.readLife(in), Tenure.readLife(in), Tenure.readLife(in));
+        new Region(in.text()),
+        Tenure.readLife(in),
+        Tenure.readLife(in),
+        Tenure.readLife(in),
+        Tenure.readLife(in));
   }
 
   void write(WireWriter out) {
-    out.text(home.name()).number(filed).number(known).number(used);
+    out.text(home.name()).number(filed).number(known).number(used).number(seen);
   }
 }

@@ -1,11 +1,18 @@
 package lantern.storage.disk;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import lantern.base.cluster.FolderLife;
+import lantern.base.cluster.FolderLife.Claim;
+import lantern.base.cluster.FolderLife.Seen;
+import lantern.base.cluster.Lives;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
 
 /**
  * Keeps a folder's {@link FolderLife}. It is stored twice, so that either copy may be damaged. A
@@ -14,7 +21,6 @@ import lantern.base.cluster.Topology;
 final class LifeFile implements FolderLife.Store {
   private static final List<String> FILES = List.of("life", "life.copy");
   private static final String UNNAMED = "life.new";
-  private static final int BODY_BYTES = 3 * Integer.BYTES;
 
   private final Volume volume;
   private final boolean wasCopy;
@@ -49,15 +55,17 @@ final class LifeFile implements FolderLife.Store {
    */
   void claim(Region home, Topology file, boolean isMarked, boolean hasEntries) throws IOException {
     int life = file.life(home);
+    // A copy may be a drill's.
+    if (wasCopy) wanted = wanted.with(Seen.NONE);
     if (isMarked || !hasEntries) {
-      wanted = stored.taking(life);
-      if (isDue()) store();
+      wanted = wanted.taking(life);
     } else if (stored.number() > life) {
       throw new IOException(
           "it holds life %d of %s, and the config file says %d. If the home was replaced, give this replica today's file, with `%s`. If the folder was marked under that number by mistake, mark it again. If it is from a drill, use an empty one"
               .formatted(
                   stored.number(), home, life, file.lives().with(home, stored.number()).line()));
     }
+    if (!wanted.equals(stored) || (isMarked && isFlawed)) store();
   }
 
   @Override
@@ -82,13 +90,8 @@ final class LifeFile implements FolderLife.Store {
 
   synchronized void store() throws IOException {
     var life = wanted;
-    var bytes =
-        Envelope.wrap(
-            BODY_BYTES,
-            out ->
-                out.putInt(life.number())
-                    .putInt(life.isConfirmed() ? 1 : 0)
-                    .putInt(life.fencedBy()));
+    var body = encode(life);
+    var bytes = Envelope.wrap(body.length, out -> out.put(body));
     isFlawed = true;
     for (String file : FILES) {
       volume.delete(UNNAMED);
@@ -102,7 +105,27 @@ final class LifeFile implements FolderLife.Store {
   }
 
   private Optional<FolderLife> read(String file) throws IOException {
-    return Envelope.open(volume.readAll(file))
-        .map(body -> new FolderLife(body.getInt(), body.getInt() == 1, body.getInt()));
+    return Envelope.open(volume.readAll(file)).map(LifeFile::decode);
+  }
+
+  private static byte[] encode(FolderLife life) {
+    var out = new WireWriter().int32(life.number()).choice(life.claim()).int32(life.fencedBy());
+    var seen = life.seen().lives().raised().entrySet();
+    out.packed(seen, it -> out.text(it.getKey().name()).int32(it.getValue()));
+    return out.int32(life.seen().place()).toBytes();
+  }
+
+  private static FolderLife decode(ByteBuffer body) {
+    var bytes = new byte[body.remaining()];
+    body.get(bytes);
+    var in = new WireReader(bytes);
+    return new FolderLife(in.int32(), in.choice(Claim.values()), in.int32(), readSeen(in));
+  }
+
+  private static Seen readSeen(WireReader in) {
+    var lives = Lives.UNSTATED;
+    for (var it : in.packed(() -> Map.entry(new Region(in.text()), in.int32())))
+      lives = lives.with(it.getKey(), it.getValue());
+    return new Seen(lives, in.int32());
   }
 }

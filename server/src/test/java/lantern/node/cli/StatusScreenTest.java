@@ -124,6 +124,17 @@ class StatusScreenTest {
     assertEquals("Lives: lisbon 2.\n\nNo problems.", StatusScreen.of(view).split("\n\n", 3)[2]);
   }
 
+  @Test
+  void andThatOfAnOnlyRegionWhichNobodyConfirms() {
+    var lisbon = new States("lisbon", 3);
+    lisbon.life = 2;
+    lisbon.lives = List.of(new LifeView("lisbon", 2, 1, 1));
+
+    String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
+
+    assertTrue(screen.endsWith("Lives: lisbon 2.\n\nNo problems."), screen);
+  }
+
   private static List<OldMachineView> oldMachines(String... states) {
     return IntStream.range(0, states.length)
         .mapToObj(i -> new OldMachineView("lisbon", "7f", "lisbon-" + (i + 1), states[i]))

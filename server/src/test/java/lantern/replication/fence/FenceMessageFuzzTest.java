@@ -19,7 +19,7 @@ class FenceMessageFuzzTest {
     var holding =
         new Holding(new Tenure(7, false, List.of(), 2), new Epoch(5), voters, true, false);
     var former = FormerFence.NONE.finding(home, new Tenure(7, true, List.of(-3L), 1));
-    var lives = List.of(new HomeLife(home, 3, 2, 2));
+    var lives = List.of(new HomeLife(home, 3, 2, 2, 2));
     return Stream.of(
         new FenceMessage(
                 home,
@@ -33,7 +33,8 @@ class FenceMessageFuzzTest {
                 true,
                 lives,
                 List.of("a:1"),
-                List.of("a:1", "b:1"))
+                List.of("a:1", "b:1"),
+                new Epoch(5))
             .encode(),
         new FenceMessage(
                 home,
@@ -47,7 +48,8 @@ class FenceMessageFuzzTest {
                 true,
                 List.of(),
                 List.of(),
-                List.of())
+                List.of(),
+                Epoch.NONE)
             .encode());
   }
 

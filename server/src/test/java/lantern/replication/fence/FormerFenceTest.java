@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,7 +12,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.peer.Link;
-import lantern.base.peer.Pipe;
+import lantern.base.peer.Tape;
 import lantern.base.peer.WireReader;
 import lantern.base.topic.Epoch;
 import lantern.replication.history.ShownLife;
@@ -23,12 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sydney runs this release, and Lisbon's only replica runs 0.8.0 or was formed by it. */
 class FormerFenceTest {
+  private static final int HEAD_BYTES = 16;
   private static final Region LISBON = new Region("lisbon");
   private static final ReplicaId PEER = new ReplicaId("lisbon-1");
   private static final ReplicaId SELF = new ReplicaId("sydney-1");
 
-  private final List<byte[]> sent = new ArrayList<>();
-  private final Link link = new Link(new Recorder());
+  private final Tape tape = new Tape(PEER);
+  private final Link link = tape.link;
 
   @Test
   void aWorkingHomeThatWasOrderedEndsItsPredecessors() {
@@ -110,43 +111,15 @@ class FormerFenceTest {
             false,
             List.of(),
             List.of(),
-            List.of());
-    link.deliver(new byte[16], fence, 0);
+            List.of(),
+            Epoch.NONE);
+    link.deliver(new byte[HEAD_BYTES], fence, 0);
     fence.receive(link, new WireReader(message.encode()), 0);
     fence.turn(0);
   }
 
   private FenceMessage lastTold() {
-    return FenceMessage.decode(new WireReader(sent.getLast()));
-  }
-
-  private final class Recorder implements Pipe {
-    @Override
-    public ReplicaId peer() {
-      return PEER;
-    }
-
-    @Override
-    public void send(byte[] head, byte[] body) {
-      if (body.length > 0) sent.add(body);
-    }
-
-    @Override
-    public long queuedBytes() {
-      return 0;
-    }
-
-    @Override
-    public long heardAtNanos() {
-      return 0;
-    }
-
-    @Override
-    public void close() {}
-
-    @Override
-    public boolean isClosed() {
-      return false;
-    }
+    var frame = tape.frames.getLast();
+    return FenceMessage.decode(new WireReader(Arrays.copyOfRange(frame, HEAD_BYTES, frame.length)));
   }
 }

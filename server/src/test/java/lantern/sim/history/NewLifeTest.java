@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
-import lantern.KnownBug;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Residency;
 import lantern.base.cluster.Topology;
@@ -253,17 +252,6 @@ class NewLifeTest extends LostHome {
     assertWaitsForConfirmation(site.machines);
   }
 
-  /** It looks like the real replacement, beside regions that have yet to get the file. */
-  @Test
-  @KnownBug("unconfirmed-home-serves-on")
-  void norDoesOneThatBeganUnconfirmed() {
-    create(3, 1);
-    var site = rehearse(Orders.Kind.UNCONFIRMED);
-    world.judge.historyIsLost = true;
-
-    assertNothingIsStoredThrough(site.machines.getFirst());
-  }
-
   @Test
   void norDoesItOnceOtherMachinesAreListedUnderItsNumber() {
     create(3, 1);
@@ -276,6 +264,47 @@ class NewLifeTest extends LostHome {
     world.in(home).forEach(Machine::kill);
     assertNothingIsStoredThrough(far.getFirst());
     assertFalse(site.hasFormed());
+  }
+
+  @Test
+  void norDoesOneThatBeganUnconfirmed() {
+    create(3, 1);
+    var site = rehearse(Orders.Kind.UNCONFIRMED);
+    world.judge.historyIsLost = true;
+
+    assertNothingIsStoredThrough(site.machines.getFirst());
+  }
+
+  @Test
+  void evenOnceTheRealHomeIsDownAndItRestartsOutOfReach() {
+    create(3, 1);
+    var site = rehearse(Orders.Kind.UNCONFIRMED);
+
+    old.forEach(Machine::kill);
+    world.isolate(site.machines);
+    site.machines.forEach(it -> it.cutPower().start());
+
+    assertFencedInTime(site.machines);
+  }
+
+  @Test
+  void orWhileAReplacementThatIsListedIsDown() {
+    create(3, 1);
+    loseAndReplace(true).fresh.forEach(Machine::kill);
+
+    assertFencedInTime(rehearse(Orders.Kind.UNCONFIRMED).machines);
+  }
+
+  @Test
+  void oneThatBeganUnconfirmedGoesOnBesideAStaleFileWhileTheFirstHomeIsSilent() {
+    create(3, 1);
+    old.forEach(Machine::cutPower);
+    var fresh = new Replacement(world, home, true).unconfirmed().form().fresh;
+    var before = store(fresh.getFirst());
+
+    world.runFor(ofSeconds(15));
+
+    assertEquals(after(before), store(fresh.getFirst()));
   }
 
   @Test
@@ -474,6 +503,28 @@ class NewLifeTest extends LostHome {
   }
 
   @Test
+  void norDoTwoInARegionOfFive() {
+    create(3, 5);
+    putFoldersFromADrill(Settings.of(3, 5), far.subList(3, 5), Machine::restoreBlocks);
+
+    assertTheHomeStaysUnfenced();
+  }
+
+  @Test
+  void norDoesARegionOfOneIfTheDrillRanAtOtherAddresses() {
+    create(3, 1);
+    putFoldersFromADrill(Settings.of(1, 1), far, Machine::restoreBlocks);
+
+    assertTheHomeStaysUnfenced();
+  }
+
+  private void assertTheHomeStaysUnfenced() {
+    var before = store(old.getFirst());
+    world.runFor(ofSeconds(20));
+    assertEquals(after(before), store(old.getFirst()));
+  }
+
+  @Test
   void aRegionThatIsRestoredFromOneWorksWithTheRealHome() {
     var restored = startOnAFolderFromADrill(1, Machine::restore);
 
@@ -484,12 +535,21 @@ class NewLifeTest extends LostHome {
   private Machine startOnAFolderFromADrill(
       int replicas, BiFunction<Machine, Machine.Snapshot, Machine> put) {
     create(3, replicas);
-    try (var drill = World.running(Settings.of(3, replicas), 1)) {
+    putFoldersFromADrill(Settings.of(3, replicas), List.of(far.getLast()), put);
+    return far.getLast();
+  }
+
+  private void putFoldersFromADrill(
+      Settings settings, List<Machine> onto, BiFunction<Machine, Machine.Snapshot, Machine> put) {
+    try (var drill = World.running(settings, 1)) {
       drill.in(0).forEach(Machine::cutPower);
       new Replacement(drill, home, true).carryOut();
       drill.runFor(PROMISED);
       world.judge.historyIsLost = true;
-      return put.apply(far.getLast().cutPower(), drill.in(1).getLast().kill().snapshot()).start();
+      for (var machine : onto) {
+        var folder = drill.in(1).get(far.indexOf(machine)).kill().snapshot();
+        put.apply(machine.cutPower(), folder).start();
+      }
     }
   }
 

@@ -312,6 +312,26 @@ class ReplacedHomeTest extends LostHome {
     assertFencedInTime(old);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true, false", "1, true, true", "1, false, true", "5, false, false"})
+  void andWhileTheNewHomeIsDown(int replicas, boolean keepsIds, boolean reboots) {
+    create(3, replicas);
+    var oldFile = world.topology.copy();
+    loseAndReplace(keepsIds).fresh.forEach(Machine::kill);
+    far.forEach(it -> (reboots ? it.cutPower() : it.kill()).takeFile(oldFile, old));
+    far.forEach(Machine::start);
+    world.runFor(ofSeconds(10));
+
+    old.forEach(Machine::start);
+
+    assertFencedForGood(old);
+  }
+
+  @Test
+  void aRegionOfThreeRemembersThroughARebootOnThatFile() {
+    andWhileTheNewHomeIsDown(3, true, true);
+  }
+
   @Test
   void oneThatRestartsOnThatFilePassesNoPublishToUnfencedOldMachines() {
     create(3, 1);
@@ -600,10 +620,10 @@ class ReplacedHomeTest extends LostHome {
     var second = loseAndReplace(true).fresh;
     var third = new Replacement(world, home, true).unconfirmed();
     var mend = world.cut(third.fresh, far);
-    store(third.form().fresh.getFirst());
+    var kept = store(third.form().fresh.getFirst());
     mend.run();
-    world.runFor(ofSeconds(15));
-    var kept = store(third.fresh.getFirst());
+    assertFencedInTime(third.fresh);
+    world.runFor(ofSeconds(10));
 
     second.forEach(Machine::kill);
     far.forEach(Machine::takeNewFile);

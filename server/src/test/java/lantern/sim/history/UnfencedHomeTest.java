@@ -27,46 +27,6 @@ class UnfencedHomeTest extends LostHome {
   }
 
   @Test
-  @KnownBug("stale-restart-forgets-the-fence")
-  void aRegionThatRestartsOnTheOldFileFencesThemThoughTheNewHomeIsDown() {
-    create(3, 1);
-    var oldFile = world.topology.copy();
-    loseAndReplace(true).fresh.forEach(Machine::kill);
-    far.getFirst().kill().takeFile(oldFile, old);
-    far.getFirst().start();
-    world.runFor(ofSeconds(10));
-
-    old.forEach(Machine::start);
-
-    assertFencedInTime(old);
-  }
-
-  /** The first site is confirmed, forms out of reach, and is given up. */
-  @Test
-  @KnownBug("two-sites-share-a-life")
-  void aSiteAcknowledgesNothingOnceItsNumberIsUsedAgain() {
-    create(3, 1);
-    old.forEach(Machine::cutPower);
-    var first = new Replacement(world, home, true);
-    far.forEach(Machine::takeNewFile);
-    first.fresh.forEach(Machine::start);
-    var mend = world.runFor(PROMISED).isolate(first.fresh);
-    first.unconfirmed().form();
-    world.judge.historyIsLost = true;
-
-    var second = new Replacement(world, home, true);
-    world.topology = world.topology.withLife(home, 2);
-    world.cut(first.fresh, second.fresh);
-    far.forEach(it -> it.kill().takeNewFile());
-    far.forEach(Machine::start);
-    second.form();
-    mend.run();
-    world.runFor(ofSeconds(15));
-
-    assertNothingIsStoredThrough(first.fresh.getFirst());
-  }
-
-  @Test
   @KnownBug("stale-region-feeds-the-old-home")
   void aRegionThatMissedTheReplacementPassesThemNoPublish() {
     create(3, 1, 1);

@@ -12,6 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import lantern.base.cluster.FolderLife;
+import lantern.base.cluster.FolderLife.Claim;
+import lantern.base.cluster.FolderLife.Seen;
+import lantern.base.cluster.Lives;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -24,17 +27,21 @@ class LifeFileTest {
   private static final Region HOME = new Region("lisbon");
   private static final Topology FILE =
       new Topology(new LinkedHashMap<>(Map.of(HOME, List.of(new ReplicaId("lisbon-1")))), 1);
-  private static final FolderLife FENCED = new FolderLife(2, true, 3);
+  private static final FolderLife FENCED = new FolderLife(2, Claim.CONFIRMED, 3, Seen.NONE);
 
   @TempDir private Path folder;
 
   private FolderLife open(int filed, boolean isMarked, boolean hasEntries) throws IOException {
     try (var volume = new FileVolume(folder, _ -> {})) {
-      var life = new LifeFile(volume, false, isMarked, () -> {});
+      var life = new LifeFile(volume, isMarked, isMarked, () -> {});
       life.claim(HOME, FILE.withLife(HOME, filed), isMarked, hasEntries);
       if (life.isDue()) life.store();
       return life.kept();
     }
+  }
+
+  private static FolderLife taken(int number, int fencedBy) {
+    return new FolderLife(number, Claim.UNCONFIRMED, fencedBy, Seen.NONE);
   }
 
   private void keep(FolderLife next) throws IOException {
@@ -55,10 +62,10 @@ class LifeFileTest {
 
   @Test
   void anEmptyFolderTakesTheFilesNumberAndKeepsIt() throws IOException {
-    assertEquals(new FolderLife(1, false, 0), open(1, false, false));
-    assertEquals(new FolderLife(3, false, 0), open(3, false, false));
-    assertEquals(new FolderLife(2, false, 0), open(2, false, false));
-    assertEquals(new FolderLife(2, false, 0), open(3, false, true));
+    assertEquals(taken(1, 0), open(1, false, false));
+    assertEquals(taken(3, 0), open(3, false, false));
+    assertEquals(taken(2, 0), open(2, false, false));
+    assertEquals(taken(2, 0), open(3, false, true));
   }
 
   @Test
@@ -67,7 +74,17 @@ class LifeFileTest {
 
     assertEquals(FENCED, open(3, false, true));
     assertTrue(open(2, true, true).isFenced());
-    assertEquals(new FolderLife(3, false, 3), open(3, true, true));
+    assertEquals(taken(3, 3), open(3, true, true));
+  }
+
+  @Test
+  void whatItHasSeenAndHeardIsKeptUnlessItIsACopy() throws IOException {
+    var lives = Lives.UNSTATED.with(new Region("ohio"), 2).with(new Region("sydney"), Lives.MAX);
+    var life = new FolderLife(2, Claim.DISOWNED, 0, new Seen(lives, -7));
+    keep(life);
+
+    assertEquals(life, open(2, false, true));
+    assertEquals(taken(2, 0), open(2, true, true));
   }
 
   @Test
@@ -104,7 +121,7 @@ class LifeFileTest {
     damage("life.copy");
 
     assertThrows(IOException.class, () -> open(2, false, true));
-    assertEquals(new FolderLife(4, false, 0), open(4, true, true));
+    assertEquals(taken(4, 0), open(4, true, true));
   }
 
   @Test

@@ -1,0 +1,21 @@
+# Two sites under one number never stopped each other
+
+Its name was `two-sites-share-a-life`.
+
+**Found by** a tester, which is a model, on real processes. It is what [the order's check](confirmed-and-given-up.md) left. Release 0.8.0 stopped the first site.
+
+**How it showed.** A site was confirmed for life 2, formed out of reach, and was given up. The other region restarted, and confirmed a second site for the same number. The first came back and acknowledged publishes, which were lost.
+
+**Cause.** A confirmation was for good. The region's file lists other machines, but a stale file does that to a home that has moved.
+
+**Fix.** A region tells each caller the epoch in which it hears the listed machines at work, and the root in its copy of a raised life's log. A moved home has both, and a second site does not. A replica that the file does not list, and that has another history, [stops](../../design/fence.md#disowning) and records that. Any region that confirms it outweighs this.
+
+A fence's link also outlived its address. A region went on taking the former machines for the listed ones, and confirmed them by having dialled them. Such a link is now closed.
+
+**Rejected.** A region could store the machines that it confirmed, and refuse others that number. A region that was away confirms the second site all the same, and one that missed a step of a move would refuse a sound home.
+
+**Cost.** A second site that works stops if the only region in reach lists the first, and hears it or has its log. It loses nothing, and goes on when that region gets the file.
+
+**Not covered,** by reading. Two sites that share their addresses too both count as listed. Release 0.8.0 told them apart by dialling back. A region that keeps no copy of the home stops the first site only while the second works.
+
+**Tests.** `SharedLifeTest`.
