@@ -216,15 +216,21 @@ class NewLifeTest extends LostHome {
 
   @Test
   void norDoesADrillOfARestoreInAFirstLife() {
-    drillUnderTheRealNumber(true);
+    drillUnderTheRealNumber(true, false);
   }
 
   @Test
   void norOneThatFormsThereUnconfirmed() {
-    drillUnderTheRealNumber(false);
+    drillUnderTheRealNumber(false, false);
   }
 
-  private void drillUnderTheRealNumber(boolean restores) {
+  /** The region never hears both, so nothing stops the drill. */
+  @Test
+  void norOneThatBeginsWhileTheRealHomeIsDown() {
+    drillUnderTheRealNumber(true, true);
+  }
+
+  private void drillUnderTheRealNumber(boolean restores, boolean isHomeDown) {
     create(3, 1);
     world.wires.answersCallers = true;
     world.judge.historyIsLost = true;
@@ -232,6 +238,7 @@ class NewLifeTest extends LostHome {
     site.machines.forEach(it -> it.ownFile = world.topology.copy());
     if (restores) site.machines.getFirst().restore(old.getFirst().snapshot()).mark();
     else site.keepOrdering(Orders.Kind.UNCONFIRMED);
+    if (isHomeDown) old.forEach(Machine::kill);
     site.machines.forEach(Machine::start);
     world.runFor(ofSeconds(10));
 

@@ -347,6 +347,20 @@ class ReplacedHomeTest extends LostHome {
     assertEquals(List.of(), viewer.resets);
   }
 
+  /** Its neighbours are down, so it has only its log to go by. */
+  @Test
+  void norDoesOneThatRestartsAlone() {
+    create(3, 3);
+    var oldFile = world.topology.copy();
+    loseAndReplace(true).fresh.forEach(Machine::kill);
+    far.forEach(it -> it.kill().takeFile(oldFile, old));
+
+    far.getFirst().start();
+    old.forEach(Machine::start);
+
+    assertNothingIsStoredThrough(far.getFirst());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"rebooted", "moved", "restored", "emptied", "logs deleted"})
   void aRegionStillKnowsWhateverBefallsItsFoldersWhileTheNewHomeIsDown(String how) {
