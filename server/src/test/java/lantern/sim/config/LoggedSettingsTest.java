@@ -577,7 +577,13 @@ class LoggedSettingsTest {
   @Test
   void theFirstSettingsAreNotThoseOfOneOddRecord() {
     startWithOldLogs();
-    var leader = leaderOfFirstLane();
+    // A replica that restarts may not get back a lane that prefers another.
+    var lane = world.topology.lanes(home).getFirst();
+    var leader = world.machine(world.topology.preferenceOrder(home, lane).getFirst());
+    if (!leader.equals(leaderOfFirstLane())) {
+      files.start(leaderOfFirstLane().kill(), first, ConfigRecord.known(first));
+      world.runFor(ofSeconds(15));
+    }
     var narrow = first.with(nowhere);
     files.start(leader.kill(), narrow, ConfigRecord.known(narrow));
     world.runUntil(
