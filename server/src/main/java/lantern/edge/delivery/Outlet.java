@@ -1,5 +1,6 @@
 package lantern.edge.delivery;
 
+import java.util.function.Supplier;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,11 @@ public interface Outlet {
    */
   default @Nullable Runnable tryTakeFeed(Topic topic) {
     return () -> {};
+  }
+
+  /** Reads its connection's acknowledgements, on any thread. It must not keep the session. */
+  default Supplier<Acks> witness() {
+    return () -> Acks.NONE;
   }
 
   /** For metrics: that many live events were sent, of which the first had waited so long. */

@@ -134,7 +134,7 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
     if (isCaughtUp() && page == null) {
       state = IDLE;
       noteCaughtUp();
-      session.pacer().giveBackGrant(this, nowNanos);
+      session.pacer().giveBackGrant(this);
       return;
     }
     passMilestone();
@@ -235,7 +235,7 @@ abstract sealed class Subscription extends Bag.Member permits EventSubscription,
   void end() {
     if (state != IDLE) noteCaughtUp();
     state = ENDED;
-    session.pacer().forget(this, session.nowNanos());
+    session.pacer().forget(this);
     dropPage();
   }
 

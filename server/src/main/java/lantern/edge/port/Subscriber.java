@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import lantern.base.access.Grant;
 import lantern.base.access.TokenLimits;
 import lantern.base.access.Verdict;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Topic;
+import lantern.edge.delivery.Acks;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
@@ -90,6 +92,11 @@ abstract class Subscriber extends Client implements Outlet {
       refuse(refusal);
     }
     wire.flush();
+  }
+
+  @Override
+  public final Supplier<Acks> witness() {
+    return new TcpInfo(wire.channel());
   }
 
   final FrameJson jsonOf(Frame frame) {

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -37,7 +39,7 @@ final class Channels {
   final RecentRefusals<NetworkReport.Stranger> strangers =
       new RecentRefusals<>(NetworkReport.Stranger::advice);
   final Releases releases = new Releases();
-  final NearLosses nearLosses = new NearLosses();
+  final Set<Channel> near = ConcurrentHashMap.newKeySet();
   volatile LifeCheck lives = LifeCheck.NONE;
   private final Topology topology;
   private final ReplicaId self;
@@ -117,7 +119,8 @@ final class Channels {
   void attach(Channel channel, Connection connection, Consumer<ByteBuffer> frames) {
     Sockets.tune(channel);
     connection.attach(channel);
-    if (isNear(connection.peer())) nearLosses.watch(channel);
+    if (isNear(connection.peer()) && near.add(channel))
+      channel.closeFuture().addListener(_ -> near.remove(channel));
     channel
         .pipeline()
         .addFirst(

@@ -2,11 +2,14 @@ package lantern.node.net;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -158,9 +161,9 @@ public final class PeerNetwork implements Network {
     channels.flush();
   }
 
-  /** See {@link NearLosses}. */
-  public boolean losesPacketsNearby() {
-    return channels.nearLosses.hasAnyLately();
+  /** The open connections to this process's own region, as a view that any thread may read. */
+  public Collection<Channel> nearLinks() {
+    return Collections.unmodifiableSet(channels.near);
   }
 
   /** Safe on any thread. */

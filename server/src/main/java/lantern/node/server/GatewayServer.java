@@ -106,7 +106,7 @@ public final class GatewayServer implements LiveConfig.Subject {
                 () -> live.get().retention()),
             HeapPlan.ofThisGateway());
     port.dismissAllWhile(upstream::isFenced);
-    port.blameTheHostWhile(links.network::losesPacketsNearby);
+    port.yieldTo(links.network.nearLinks());
     admin =
         new GatewayAdmin(
             new GatewayAdmin.Parts(

@@ -1,6 +1,7 @@
 package lantern.edge.delivery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -28,18 +29,22 @@ class FullNetworkTest {
   /** Each of them does just as this one. */
   private int processes = 1;
 
+  // Of all packets, and of readers' alone.
   private double strayLostShare;
+  private double readersLostShare;
+
+  private double othersQueueSeconds;
   private double backlogBytes;
   private long seenBytes;
   private long lookedNanos = scene.nowNanos();
-  private long uncountedBytes;
-  private long countedNanos = lookedNanos;
+  private Acks readersAcks = Acks.NONE;
   private int looks;
   private long packets;
   private long lostPackets;
 
   FullNetworkTest() {
-    scene.useNetwork(this::look);
+    scene.uplink.watch(this::look);
+    scene.readersAcks = () -> readersAcks;
   }
 
   @Test
@@ -106,6 +111,10 @@ class FullNetworkTest {
 
   @Test
   void aLargeEventFillsANetworkThatLosesNothingAndDoesNotPileUp() {
+    assertALargeEventDoesNotPileUp();
+  }
+
+  private void assertALargeEventDoesNotPileUp() {
     capacity = 5 * CAPACITY;
     queueSeconds = 60;
     var crowd = crowd(HOT, 1000);
@@ -152,12 +161,12 @@ class FullNetworkTest {
   }
 
   @Test
-  void aCalmHostIsLookedAtOnceASecondAndAnIdleOneNever() {
+  void aCalmHostIsLookedAtOnceATickAndAnIdleOneNever() {
     crowd(HOT, 50);
     scene.pass(10_000);
     assertEquals(0, looks);
     play(20, HOT);
-    assertEquals(20, looks, 3);
+    assertEquals(200, looks, 3);
   }
 
   @Test
@@ -224,36 +233,13 @@ class FullNetworkTest {
   }
 
   @Test
-  void lossesOnTheClientsOwnLinksCostThemUnderASecondOnce() {
+  void lossesOnTheClientsOwnLinksHoldNobodyBack() {
     capacity = 100 * CAPACITY;
     var crowd = crowd(HOT, 150);
-    play(5, HOT);
-    strayLostShare = 0.05;
     for (int second = 0; second < 60; second++) {
+      readersLostShare = second % 20 < 10 ? 0.25 : 0.05;
       play(1, HOT);
-      assertTrue(mostLacking(crowd) <= (second < 3 ? EVENTS_A_SECOND : 0), "at " + second + " s");
-    }
-  }
-
-  @Test
-  void lossesThatWereThereFromTheStartCostUnderTwoSecondsOnce() {
-    capacity = 100 * CAPACITY;
-    strayLostShare = 0.05;
-    var crowd = crowd(HOT, 150);
-    for (int second = 0; second < 60; second++) {
-      play(1, HOT);
-      assertTrue(mostLacking(crowd) <= (second < 4 ? 2 * EVENTS_A_SECOND : 0), second + " s");
-    }
-  }
-
-  @Test
-  void heavyLossesOnTheClientsOwnLinksDoNotLeaveThemEverFurtherBehind() {
-    capacity = 100 * CAPACITY;
-    strayLostShare = 0.25;
-    var crowd = crowd(HOT, 150);
-    for (int second = 0; second < 60; second++) {
-      play(1, HOT);
-      assertTrue(mostLacking(crowd) <= 3 * EVENTS_A_SECOND, mostLacking(crowd) + " at " + second);
+      assertEquals(0, mostLacking(crowd), "at " + second + " s");
     }
   }
 
@@ -269,7 +255,6 @@ class FullNetworkTest {
   }
 
   @Test
-  @KnownBug("vanished-viewers-hold-the-window")
   void norDoThoseWhoVanishOnABusyHost() {
     capacity = 100 * CAPACITY;
     peersBytesASecond = 8_000_000;
@@ -284,7 +269,6 @@ class FullNetworkTest {
   }
 
   @Test
-  @KnownBug("deflated-events-pay-in-full")
   void aProjectWhoseEventsDeflateStaysOnTimeWithinItsShare() {
     crowd(HOT, 200);
     var quiet = crowd(QUIET, 100);
@@ -300,24 +284,88 @@ class FullNetworkTest {
   }
 
   @Test
-  @KnownBug("slow-counters-hide-a-full-network")
-  void aCardThatCountsOnceASecondStillMakesRoomForPeers() {
-    scene.useNetwork(this::lookAtSlowCounters);
-
+  void aPolicerThatQueuesNothingStillLeavesRoomForPeers() {
+    queueSeconds = 0.002;
     assertAHotTopicLeavesRoom();
   }
 
-  /** The kernel's own counts of packets and losses are fresh. The card's count of bytes is not. */
-  private SentTraffic lookAtSlowCounters() {
-    var traffic = look();
-    uncountedBytes += traffic.bytes();
-    long counted = 0;
-    if (scene.nowNanos() - countedNanos >= 1_000_000_000) {
-      counted = uncountedBytes;
-      uncountedBytes = 0;
-      countedNanos = scene.nowNanos();
+  @Test
+  void soDoesANetworkWhoseViewersAreBehindAProxyOnThisHost() {
+    scene.readersAcks = () -> Acks.NONE;
+    assertAHotTopicLeavesRoom();
+  }
+
+  @Test
+  @KnownBug("policer-behind-a-proxy")
+  void andOneWithBoth() {
+    queueSeconds = 0.002;
+    scene.readersAcks = () -> Acks.NONE;
+    assertAHotTopicLeavesRoom();
+  }
+
+  @Test
+  @KnownBug("large-event-fills-viewers-own-network")
+  void aLargeEventDoesNotPileUpOnANetworkThatPeersDoNotShare() {
+    scene.uplink.watch(this::lookWithPeersElsewhere);
+    assertALargeEventDoesNotPileUp();
+  }
+
+  private Acks lookWithPeersElsewhere() {
+    var _ = look();
+    return new Acks(1, 0, 0, 0, 0, 0);
+  }
+
+  @Test
+  void aTunnelsStrayLossesHoldNobodyBackHoweverLongTheyLast() {
+    capacity = 100 * CAPACITY;
+    strayLostShare = 0.06;
+    var crowd = crowd(HOT, 150);
+    for (int second = 0; second < 60; second++) {
+      play(1, HOT);
+      assertEquals(0, mostLacking(crowd), "at " + second + " s");
     }
-    return new SentTraffic(counted, traffic.packets(), traffic.lostPackets());
+  }
+
+  @Test
+  void anotherProgramsQueueThatLosesNothingHoldsNobodyBack() {
+    capacity = 100 * CAPACITY;
+    othersQueueSeconds = 0.05;
+    var crowd = crowd(HOT, 150);
+    for (int second = 0; second < 30; second++) {
+      play(1, HOT);
+      assertEquals(0, mostLacking(crowd), "at " + second + " s");
+    }
+  }
+
+  @Test
+  void viewersDoNotYieldToABacklogThatIsMostOfTheTraffic() {
+    capacity = 4 * CAPACITY;
+    peersBytesASecond = 5 * CAPACITY;
+    var crowd = crowd(HOT, 100);
+    for (int second = 0; second < 20; second++) {
+      play(1, HOT);
+      assertEquals(0, mostLacking(crowd), "at " + second + " s");
+    }
+  }
+
+  @Test
+  void aLimitEndsWithinSecondsOfItsCause() {
+    crowd(HOT, 150);
+    play(5, HOT);
+    assertTrue(scene.uplink.isLimited());
+    capacity = 100 * CAPACITY;
+    play(7, HOT);
+    assertFalse(scene.uplink.isLimited());
+  }
+
+  @Test
+  void aThreadWhoseClockIsBehindAnothersWaitsForNoLimitThatIsPaid() {
+    var crowd = crowd(HOT, 150);
+    play(5, HOT);
+    crowd.forEach(it -> it.session.close());
+    assertTrue(scene.uplink.isLimited());
+    assertTrue(scene.uplink.isPaidUp(scene.nowNanos() + 2_000_000_000));
+    assertTrue(scene.uplink.isPaidUp(scene.nowNanos()));
   }
 
   private List<Scene.Reader> crowd(Topic topic, int viewers) {
@@ -353,14 +401,17 @@ class FullNetworkTest {
     return reader.frames.stream().filter(Frame.Published.class::isInstance).count();
   }
 
-  private SentTraffic look() {
+  /** Moves the fluid on, and says what the peers' links saw of it. */
+  private Acks look() {
     double seconds = (scene.nowNanos() - lookedNanos) / 1e9;
     lookedNanos = scene.nowNanos();
     looks++;
-    backlogBytes +=
-        processes * (scene.sentBytes - seenBytes) / compression + peersBytesASecond * seconds;
+    double peersBytes = peersBytesASecond * seconds;
+    backlogBytes += processes * (scene.sentBytes - seenBytes) / compression + peersBytes;
     seenBytes = scene.sentBytes;
     double carried = Math.min(backlogBytes, capacity * seconds);
+    boolean isLate = (backlogBytes - carried) / capacity > 0.008 && queueSeconds > 0.008;
+    isLate |= othersQueueSeconds > 0;
     carried = Math.min(carried, backlogBytes * seconds / transferSeconds);
     backlogBytes -= carried;
     double dropped = Math.clamp(backlogBytes - capacity * queueSeconds, 0, carried / 3);
@@ -368,6 +419,9 @@ class FullNetworkTest {
     long lost = (long) (dropped / PACKET_BYTES + strayLostShare * offered);
     packets += offered;
     lostPackets += lost;
-    return new SentTraffic((long) (carried + dropped), offered, lost);
+    int late = isLate ? 1 : 0;
+    long lostByReaders = lost + (long) (readersLostShare * offered);
+    readersAcks = new Acks(1 - late, late, offered, lostByReaders, 0, 0);
+    return new Acks(1 - late, late, offered, lost, (long) Math.min(peersBytes, carried), 0);
   }
 }

@@ -15,10 +15,8 @@ class ManyBroadcastsTest {
     var topics = IntStream.range(0, 10).mapToObj(i -> Scene.topic("big/" + i)).toList();
     var crowd =
         IntStream.range(0, 1000).mapToObj(i -> scene.following(topics.get(i % 10))).toList();
-    for (var reader : crowd) {
-      reader.stallsOnEvents = true;
-      reader.isLosingPackets = true;
-    }
+    crowd.forEach(reader -> reader.stallsOnEvents = true);
+    scene.fillNetwork();
 
     topics.forEach(topic -> scene.topics.publish(topic, new byte[BYTES]));
     scene.settle();

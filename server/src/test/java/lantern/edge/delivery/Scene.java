@@ -3,11 +3,8 @@ package lantern.edge.delivery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import lantern.base.topic.Cursor;
@@ -31,11 +28,13 @@ final class Scene {
 
   private boolean woken;
 
-  /** Bytes of events that all readers have been sent, and that sockets with room have taken. */
+  /** Bytes of events that all readers have been sent. */
   long sentBytes;
 
-  private long takenBytes;
-  private final Set<Reader> readers = Collections.newSetFromMap(new WeakHashMap<>());
+  final Uplink uplink = new Uplink(nowNanos);
+
+  /** What the connection of any reader who has not vanished says of the network. */
+  Supplier<Acks> readersAcks = () -> new Acks(1, 0, 0, 0, 0, 0);
 
   Scene() {
     this(1 << 20);
@@ -45,26 +44,16 @@ final class Scene {
     delivery =
         new Delivery(
             topics, _ -> standing(), tailsBytes, 7 * tailsBytes, () -> woken = true, nowNanos);
-    useNetwork(this::traffic);
+    delivery.share(uplink);
+  }
+
+  /** Every reader's packets wait in a queue, which drops a fifth of them. */
+  void fillNetwork() {
+    readersAcks = () -> new Acks(0, 1, 10, 2, 0, 0);
   }
 
   long nowNanos() {
     return nowNanos;
-  }
-
-  /** Call it before any reader opens. */
-  void useNetwork(Supplier<SentTraffic> network) {
-    delivery.share(new Uplink(network, nowNanos));
-  }
-
-  /** An endless network, or a very thin one while some reader is losing packets. */
-  private SentTraffic traffic() {
-    long bytes = takenBytes;
-    takenBytes = 0;
-    boolean isFull = readers.stream().anyMatch(it -> it.isLosingPackets);
-    return isFull
-        ? new SentTraffic(50_000 + bytes, 100, 20)
-        : new SentTraffic(bytes, bytes / 1000, 0);
   }
 
   static Topic topic(String name) {
@@ -80,9 +69,7 @@ final class Scene {
   }
 
   Reader reader() {
-    var reader = new Reader();
-    readers.add(reader);
-    return reader;
+    return new Reader();
   }
 
   /** A reader from the latest event on, whose opening frames have been taken. */
@@ -141,11 +128,9 @@ final class Scene {
     final Session session = delivery.open(this, nowNanos);
     final List<Frame> frames = new ArrayList<>();
     int writes;
-    boolean isLosingPackets;
     boolean stallsOnEvents;
     boolean deflatesToAHundredth;
     boolean stallsOnValues;
-    private long unreadBytes;
     private int unflushed;
     private boolean stalled;
     private boolean hasVanished;
@@ -163,8 +148,6 @@ final class Scene {
 
     void resume() {
       stalled = false;
-      takenBytes += unreadBytes;
-      unreadBytes = 0;
       session.resume();
     }
 
@@ -179,6 +162,11 @@ final class Scene {
     @Override
     public boolean hasRoom() {
       return unflushed < FRAMES_PER_WRITE;
+    }
+
+    @Override
+    public Supplier<Acks> witness() {
+      return () -> hasVanished ? Acks.NONE : readersAcks.get();
     }
 
     @Override
@@ -197,8 +185,6 @@ final class Scene {
         delivery.noteShrunk(bytes);
       }
       if (!hasVanished) sentBytes += bytes;
-      if (stalled) unreadBytes += bytes;
-      else takenBytes += bytes;
       unflushed++;
     }
 

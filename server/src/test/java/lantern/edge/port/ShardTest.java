@@ -14,7 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import lantern.base.config.HeapPlan;
-import lantern.edge.delivery.SentTraffic;
 import lantern.edge.delivery.Uplink;
 import lantern.edge.port.compression.RecentEvents;
 import lantern.edge.port.limits.Counters;
@@ -99,7 +98,7 @@ class ShardTest {
               spill,
               new RecentEvents(0),
               pressure,
-              new Uplink(() -> SentTraffic.UNKNOWN, System.nanoTime()));
+              new Uplink(System.nanoTime()));
       assertInstanceOf(NoSuchElementException.class, fault.get(20, SECONDS));
     } finally {
       loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();

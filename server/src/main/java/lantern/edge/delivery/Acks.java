@@ -1,0 +1,33 @@
+package lantern.edge.delivery;
+
+/**
+ * What TCP has lately seen of some connections that leave this host. One whose other end is silent
+ * says nothing, so a vanished reader or a dead peer counts for neither side.
+ *
+ * @param prompt connections whose last packet met no queue
+ * @param late connections whose last packets met one
+ * @param packets sent since the last look, as are the rest
+ */
+public record Acks(
+    int prompt, int late, long packets, long lostPackets, long sentBytes, long receivedBytes) {
+  public static final Acks NONE = new Acks(0, 0, 0, 0, 0, 0);
+
+  public Acks plus(Acks more) {
+    return new Acks(
+        prompt + more.prompt,
+        late + more.late,
+        packets + more.packets,
+        lostPackets + more.lostPackets,
+        sentBytes + more.sentBytes,
+        receivedBytes + more.receivedBytes);
+  }
+
+  /** They share nothing but this host's network, so a queue that all of them meet is there. */
+  boolean showAQueue() {
+    return prompt == 0 && late > 0;
+  }
+
+  double lostShare() {
+    return Math.clamp((double) lostPackets / Math.max(1, packets), 0, 1);
+  }
+}
