@@ -83,8 +83,14 @@ class LostColumnTest {
         keepers.forEach(fault);
         world.author.fields = 600;
         for (int i = 0; i < 20; i++) publish(topic);
-        world.runFor(ofMillis(500));
-        assertHeldForThirtySeconds();
+        // One with room left in memory takes the duty over, and stores some more.
+        for (int stillMillis = 0; stillMillis < 2000; ) {
+          long stored = keepers.stream().mapToLong(this::positionAt).sum();
+          world.runFor(ofMillis(50));
+          boolean isStill = stored == keepers.stream().mapToLong(this::positionAt).sum();
+          stillMillis = isStill ? stillMillis + 50 : 0;
+        }
+        assertHeldForThirtySecondsLess(ofMillis(1500));
       }
     }
   }
@@ -247,10 +253,14 @@ class LostColumnTest {
   }
 
   private void assertHeldForThirtySeconds() {
+    assertHeldForThirtySecondsLess(Duration.ZERO);
+  }
+
+  private void assertHeldForThirtySecondsLess(Duration passed) {
     long held = publish(topic);
     long usual = publish(ofOtherLane);
     assertTrue(world.runFor(RETENTION.plusSeconds(3)).judge.hasExpired(ofOtherLane, usual));
-    assertFalse(world.runFor(ofSeconds(14)).judge.hasExpired(topic, held));
+    assertFalse(world.runFor(ofSeconds(14).minus(passed)).judge.hasExpired(topic, held));
     assertTrue(world.runFor(ofSeconds(5)).judge.hasExpired(topic, held));
   }
 
