@@ -56,7 +56,12 @@ final class Channels {
   }
 
   Connection newConnection(ReplicaId peer) {
-    return new Connection(peer, unflushed::add);
+    // A gateway is in no config file, and has links only to its own region.
+    boolean crossesRegions =
+        topology.has(self)
+            && topology.has(peer)
+            && !topology.regionOf(peer).equals(topology.regionOf(self));
+    return new Connection(peer, crossesRegions, unflushed::add);
   }
 
   void flush() {

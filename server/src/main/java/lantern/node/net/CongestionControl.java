@@ -13,10 +13,13 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** How TCP sends on one connection, as far as the kernel lets it be chosen. */
 enum CongestionControl {
-  /** The usual choice: BBR paces bursts and shrinks its window every 10 s, and entries wait. */
+  /** Between regions, where BBR's pacing, and its small window every 10 s, make entries wait. */
   CUBIC,
 
-  /** For datagrams where UDP is blocked, since on a long link a stray loss all but stops CUBIC. */
+  /**
+   * Where a stray loss all but stops CUBIC: inside a region, whose hosts drop packets and answer
+   * late while they are short of time, and for datagrams where UDP is blocked.
+   */
   BBR;
 
   private static final System.Logger LOG = System.getLogger(CongestionControl.class.getName());
@@ -26,18 +29,24 @@ enum CongestionControl {
 
   /** Call it once connected, since a route may choose too. */
   void useOn(Channel channel) {
-    if (!(channel instanceof EpollSocketChannel) || !channel.isOpen()) return;
+    if (tryOn(channel) || !WARNED_OF.add(this)) return;
+    LOG.log(
+        System.Logger.Level.WARNING,
+        "long links may be slower: add {0} to net.ipv4.tcp_allowed_congestion_control",
+        name().toLowerCase(Locale.ROOT));
+  }
+
+  /** False if the kernel refuses. */
+  boolean tryOn(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel) || !channel.isOpen()) return true;
     String name = name().toLowerCase(Locale.ROOT);
     var option =
         new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length());
     try {
       channel.config().setOption(option, ByteBuffer.wrap(name.getBytes(US_ASCII)));
-    } catch (ChannelException e) {
-      if (!WARNED_OF.add(this)) return;
-      LOG.log(
-          System.Logger.Level.WARNING,
-          "long links may be slower: add {0} to net.ipv4.tcp_allowed_congestion_control",
-          name);
+      return true;
+    } catch (ChannelException _) {
+      return false;
     }
   }
 }
