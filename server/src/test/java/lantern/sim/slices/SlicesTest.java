@@ -86,6 +86,39 @@ class SlicesTest {
   }
 
   @Test
+  void aReplicaLeavesALateKeeperSoonThoughAllWereLateJustBefore() {
+    world.runFor(ofSeconds(20));
+    var used = sourceOf(replica, 1);
+    home.process.pause();
+    world.runFor(ofMillis(900));
+    home.process.resume();
+    world.runFor(ofSeconds(1));
+    assertEquals(used, sourceOf(replica, 1));
+
+    used.slowThreads(ofSeconds(5).toNanos());
+
+    var waited = world.runUntil("it moves", () -> !used.equals(sourceOf(replica, 1)));
+    assertTrue(waited.toMillis() <= 450, "it moved after " + waited);
+  }
+
+  @Test
+  void aReplicaThatHearsEveryoneLateStaysWithItsKeepers() {
+    world.runFor(ofSeconds(20));
+    var used = List.of(sourceOf(replica, 1), sourceOf(replica, 2), sourceOf(replica, 3));
+
+    for (int millis = 10; millis <= 300; millis += 10) {
+      for (var other : region)
+        world.wires.path(other, replica).extraNanos = ofMillis(millis).toNanos();
+      world.runFor(ofMillis(100));
+    }
+
+    for (int step = 0; step < 100; step++) {
+      world.runFor(ofMillis(100));
+      assertEquals(used, List.of(sourceOf(replica, 1), sourceOf(replica, 2), sourceOf(replica, 3)));
+    }
+  }
+
+  @Test
   void aGatewayHasASourceForEachColumnAndLosesOnlyOne() {
     var gateway = world.addGateway(replica.region);
     world.settle();
