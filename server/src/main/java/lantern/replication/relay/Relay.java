@@ -111,7 +111,7 @@ public final class Relay implements Endpoint, Wan.Listener {
             wan,
             new Routing(self, topology, levels, wan, health.routing(), nowNanos),
             new LinkScheduler(),
-            new BacklogPace(nowNanos),
+            new BacklogPace(),
             reserve,
             new Encoder<>(RelayCodec::write));
     this.roundTrips = new RoundTrips(context.pace(), context.neighbourhood());
@@ -373,17 +373,6 @@ public final class Relay implements Endpoint, Wan.Listener {
     return feeds;
   }
 
-  private long meanLagNanos(long nowNanos) {
-    long sumNanos = 0;
-    int count = 0;
-    for (var lane : lanes) {
-      if (lane.localLane().isHome() || !lane.isKept()) continue;
-      sumNanos += lane.localLane().lagNanos(nowNanos);
-      count++;
-    }
-    return sumNanos / Math.max(1, count);
-  }
-
   private void tick(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     if (nowNanos - tickAtNanos > PAUSE_NANOS) {
@@ -392,7 +381,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     tickAtNanos = nowNanos + RelayTiming.TICK_NANOS;
     isDutyMoving = false;
     neighbourhood.tick(nowNanos);
-    context.pace().follow(neighbourhood.health().waitingShare(), meanLagNanos(nowNanos));
+    context.pace().setWaitingShare(neighbourhood.health().waitingShare());
     if (neighbourhood.hasLostAt(nowNanos)) for (var lane : lanes) lane.children().announce();
     for (var lane : lanes) lane.tick(isFenced, nowNanos);
     stirred.addAll(lanes);

@@ -160,6 +160,8 @@ final class LinkSender {
     if (wasWaiting && !isWaiting) {
       resumedAtNanos = nowNanos;
       lateNanos = Math.min(MAX_LATE_NANOS, nowNanos - paidUntilNanos);
+      // What it now makes up for was held back by the rate too, however late this turn is.
+      if (!isFree(paidPriority)) pacedUntilNanos = Math.max(pacedUntilNanos, nowNanos + 1);
     }
     if (!isWaiting) return true;
     if (!isFree(paidPriority)) pacedUntilNanos = paidUntilNanos + BURST_NANOS;

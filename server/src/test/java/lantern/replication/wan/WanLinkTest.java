@@ -150,6 +150,18 @@ class WanLinkTest {
   }
 
   @Test
+  void aBacklogsRateDoublesThoughItsSendersTurnsComeLate() {
+    run(1000, 0);
+    for (int turn = 0; turn < 50; turn++) {
+      while (near.link().isReady(nowNanos)) near.send(Priority.BACKLOG, 1200);
+      run(40, 0);
+    }
+
+    long rate = near.link().outbound().rate();
+    assertTrue(rate > 8 * RateControl.START_RATE, rate + " bytes a second");
+  }
+
+  @Test
   void damagedDatagramsBreakNothingForGood() {
     run(1000, 1);
     tamper =
@@ -227,8 +239,12 @@ class WanLinkTest {
     }
 
     void send(int bytes) {
+      send(Priority.FRESH, bytes);
+    }
+
+    void send(Priority priority, int bytes) {
       byte[] message = new WireWriter().number(sent++).bytes(new byte[bytes]).toBytes();
-      link().send(Wan.User.RELAY, Priority.FRESH, message, nowNanos + offsetNanos);
+      link().send(Wan.User.RELAY, priority, message, nowNanos + offsetNanos);
     }
 
     @Override

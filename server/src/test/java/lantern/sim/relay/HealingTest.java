@@ -58,7 +58,6 @@ class HealingTest {
   }
 
   @Test
-  @KnownBug("backlog-of-arrays-crawls")
   void aBacklogOfLargeArraysIsClearedAsQuicklyThoughItsLaneFallsQuiet() {
     feeds = new Feeds(Settings.of(1, 1).withLanes(2), LISBON, SYDNEY);
     try (var world = feeds.world) {

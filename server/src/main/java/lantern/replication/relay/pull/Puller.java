@@ -166,6 +166,7 @@ public final class Puller {
     var subscription = source == null || late ? null : source.subscription();
     switch (message) {
       case Piece piece -> {
+        reassembly.credit().noteArrived(piece.length(), nowNanos);
         if (subscription != null) subscription.receive(piece, reassembly, nowNanos);
       }
       case Progress progress -> {
@@ -458,8 +459,7 @@ public final class Puller {
   }
 
   private void order(RemoteSource source, ParentSubscription subscription, long nowNanos) {
-    long roomBytes =
-        windowBytes(source, nowNanos) - reassembly.heldBytesBefore(subscription.next());
+    long roomBytes = roomBytes(source, subscription.next(), nowNanos);
     long skipRate = repairs.skipRate(source, nowNanos);
     var order =
         subscription.order(
@@ -478,22 +478,19 @@ public final class Puller {
     return source.clockMillis() - localLane.lane().committed().clockMillis() <= LIVE_MILLIS;
   }
 
-  /** Receiving costs the hosts too, so it asks only for what the pace will soon let it store. */
-  private long windowBytes(RemoteSource source, long nowNanos) {
-    if (isLive(source)) return reassembly.window().bytes();
-    long nanos = source.link().roundTripNanos() + RelayTiming.POLL_NANOS;
-    long rate = wantedRate(source, nowNanos);
-    return Math.min(reassembly.window().bytes(), (long) ((double) rate * (double) nanos / 1e9));
+  private long roomBytes(RemoteSource source, long next, long nowNanos) {
+    long heldBytes = reassembly.heldBytesBefore(next);
+    long roomBytes = reassembly.window().bytes() - heldBytes;
+    if (isLive(source)) return roomBytes;
+    long tripNanos = source.link().roundTripNanos();
+    return Math.min(
+        roomBytes, reassembly.credit().roomBytes(laneRate(source), tripNanos, heldBytes, nowNanos));
   }
 
   /** Credit alone would bring a backlog in bursts, at whatever rate the link has. */
   private void paceLink(RemoteSource parent, long nowNanos) {
-    long spareRate = wantedRate(parent, nowNanos) - laneRate(parent);
+    long spareRate = reassembly.credit().rate(laneRate(parent), nowNanos) - laneRate(parent);
     parent.link().wantBacklog(localLane.id(), spareRate, nowNanos);
-  }
-
-  private long wantedRate(RemoteSource source, long nowNanos) {
-    return reassembly.gate().wantedRate(laneRate(source), localLane.weight(), nowNanos);
   }
 
   private static long laneRate(RemoteSource source) {

@@ -3,8 +3,6 @@ package lantern.replication.relay.serve;
 import java.util.List;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
-import lantern.replication.relay.state.BacklogPace;
-import lantern.replication.relay.state.BacklogPace.PaceGate;
 import lantern.replication.relay.state.LocalLane;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +12,11 @@ final class EntryCursor {
 
   private final LaneLog log;
   private final int readBytes;
-  private final PaceGate gate;
   private List<Entry> atHand = List.of();
-  private long passedThrough;
 
-  EntryCursor(LocalLane lane, BacklogPace pace) {
+  EntryCursor(LocalLane lane) {
     this.log = lane.lane().log();
     this.readBytes = lane.weight() * EIGHTH_READ_BYTES;
-    this.gate = pace.new PaceGate();
   }
 
   boolean holds(long position) {
@@ -32,29 +27,14 @@ final class EntryCursor {
     return position > log.committedThrough();
   }
 
-  /** Null while an entry that the log {@link #holds} is being loaded, or waits for the pace. */
-  @Nullable Entry get(long position, long nowNanos) {
+  /** Null while an entry that the log {@link #holds} is being loaded. */
+  @Nullable Entry get(long position) {
     long index = atHand.isEmpty() ? -1 : position - atHand.getFirst().position();
-    if (index < 0 || index >= atHand.size()) {
-      load(position);
-      index = 0;
-    }
-    if (atHand.isEmpty()) return null;
-    var entry = atHand.get((int) index);
-    if (position > passedThrough) {
-      if (!gate.mayRead(nowNanos)) return null;
-      gate.read(entry, nowNanos);
-      passedThrough = position;
-    }
-    return entry;
-  }
-
-  /** What is still in memory has only just come here, so it is live or has been paced already. */
-  private void load(long position) {
+    if (index >= 0 && index < atHand.size()) return atHand.get((int) index);
     atHand = log.recent(position).map(List::of).orElse(List.of());
-    passedThrough = position - 1 + atHand.size();
     if (atHand.isEmpty() && log.read(position, readBytes) instanceof LaneLog.Read.Entries(var read))
       atHand = read;
+    return atHand.isEmpty() ? null : atHand.getFirst();
   }
 
   void release() {

@@ -12,7 +12,6 @@ import lantern.replication.relay.message.WanMessage.Shedding;
 import lantern.replication.relay.message.WanMessage.Stop;
 import lantern.replication.relay.message.WanMessage.Verdict;
 import lantern.replication.relay.message.WanMessage.Watermark;
-import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.LocalLane;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +52,10 @@ final class Outflow {
   /** The one subscription that may go on from this one's fence, or zero. */
   private int successor;
 
-  Outflow(Order first, LocalLane localLane, BacklogPace pace, long nowNanos) {
+  Outflow(Order first, LocalLane localLane, long nowNanos) {
     this.id = first.subscription();
     this.localLane = localLane;
-    this.entries = new EntryCursor(localLane, pace);
+    this.entries = new EntryCursor(localLane);
     this.askedAfter = first.mark();
     this.askedAtNanos = nowNanos;
     this.next = first.from();
@@ -157,7 +156,7 @@ final class Outflow {
     long position = Offsets.position(next);
     if (!isAccepted() || passedBytes >= creditBytes || position == localLane.position() + 1)
       return null;
-    var entry = entries.holds(position) ? entries.get(position, nowNanos) : null;
+    var entry = entries.holds(position) ? entries.get(position) : null;
     boolean fits =
         entry == null
             ? entries.holds(position)

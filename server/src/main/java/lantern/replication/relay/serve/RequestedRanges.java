@@ -87,7 +87,7 @@ final class RequestedRanges {
     for (; !queue.isEmpty(); queue.removeFirst(), next = 0) {
       next = Math.max(next, queue.getFirst().from);
       while (next < until() && entries.holds(Offsets.position(next))) {
-        var entry = entries.get(Offsets.position(next), nowNanos);
+        var entry = entries.get(Offsets.position(next));
         if (entry == null || Offsets.inEntry(next) < entry.sizeBytes()) return entry;
         next = Offsets.roundUp(next);
       }

@@ -3,7 +3,6 @@ package lantern.replication.relay.serve;
 import lantern.base.log.Entry;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.message.WanMessage.Request;
-import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.LocalLane;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +18,9 @@ final class RequestedStripes {
   private long seenPosition;
   private long grewAtNanos;
 
-  RequestedStripes(LocalLane localLane, BacklogPace pace) {
+  RequestedStripes(LocalLane localLane) {
     this.localLane = localLane;
-    this.ranges = new RequestedRanges(new EntryCursor(localLane, pace));
+    this.ranges = new RequestedRanges(new EntryCursor(localLane));
   }
 
   RequestedRanges ranges() {

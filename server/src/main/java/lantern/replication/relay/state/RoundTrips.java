@@ -9,7 +9,7 @@ import lantern.replication.relay.message.RelayTiming;
 
 /**
  * Calls a few neighbours at once, each in its turn, whenever the {@link BacklogPace} waits for a
- * round trip. A round does not wait for its slowest answer, so one bad host holds nobody back. If
+ * round trip. The first answer ends a round, so no neighbour's bad host holds this one back. If
  * this replica's own host queues, every answer is late. With no neighbour, a round ends in the next
  * turn.
  */
@@ -22,7 +22,6 @@ public final class RoundTrips {
   private final BacklogPace pace;
   private final Neighbourhood neighbourhood;
   private long number = FIRST_NUMBER;
-  private int awaited;
   private int next;
   private long endsAtNanos = Long.MAX_VALUE;
 
@@ -35,8 +34,8 @@ public final class RoundTrips {
   public boolean advance(long nowNanos) {
     if (nowNanos < endsAtNanos) return false;
     endsAtNanos = Long.MAX_VALUE;
-    awaited = 0;
-    pace.noteRoundTrip(nowNanos);
+    number++;
+    pace.noteRoundTrip();
     return true;
   }
 
@@ -46,8 +45,6 @@ public final class RoundTrips {
     List<Link> links = new ArrayList<>();
     for (var neighbour : neighbourhood.heard()) links.add(neighbour.link());
     int calls = Math.min(CALLS, links.size());
-    number++;
-    awaited = Math.max(1, calls - 1);
     for (int i = 0; i < calls; i++) {
       next = (next + 1) % links.size();
       new Call(number).sendOn(links.get(next), nowNanos);
@@ -58,7 +55,7 @@ public final class RoundTrips {
 
   /** False if the call was not one of these. */
   public boolean receive(Answer answer, long nowNanos) {
-    if (answer.number() == number && awaited > 0 && --awaited == 0) endsAtNanos = nowNanos;
-    return answer.number() > FIRST_NUMBER;
+    if (answer.number() == number) endsAtNanos = nowNanos;
+    return answer.number() >= FIRST_NUMBER;
   }
 }

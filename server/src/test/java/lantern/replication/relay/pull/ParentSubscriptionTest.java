@@ -78,7 +78,7 @@ class ParentSubscriptionTest {
                 (_, method, _) -> method.getReturnType() == boolean.class ? false : 0L);
     var lane = new Lane(new LaneId(LISBON, 0), new MemoryLog(), atPositionZero);
     var local = new LocalLane(lane, new Region("sydney"), 1, 0);
-    var pace = new BacklogPace(0);
+    var pace = new BacklogPace();
     var context =
         new RelayContext(
             null, null, null, null, null, null, null, null, null, null, pace, null, null);

@@ -20,7 +20,6 @@ import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.RelayTiming;
 import lantern.replication.relay.message.WanMessage.Order;
 import lantern.replication.relay.message.WanMessage.Stop;
-import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.LaneRate;
 import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.RelayContext;
@@ -50,10 +49,9 @@ class ChildTest {
     var lane =
         new LocalLane(
             new Lane(new LaneId(LISBON, 0), new MemoryLog(), atPositionZero), LISBON, 1, 0);
-    var pace = new BacklogPace(0);
     var context =
         new RelayContext(
-            PARENT, LISBON, null, null, null, random, null, parent, null, null, pace, null, null);
+            PARENT, LISBON, null, null, null, random, null, parent, null, null, null, null, null);
     child = new Child(parent.link(PULLER), lane, new LaneRate(lane), context, 0);
     child.receive(new Order(1, Entry.NONE.logId(), Offsets.startOf(1), Stop.NO, 999, 0, false), 0);
     child.tick(0);

@@ -17,7 +17,6 @@ import lantern.replication.relay.message.LeftAhead;
 import lantern.replication.relay.message.Offsets;
 import lantern.replication.relay.message.WanMessage.Order;
 import lantern.replication.relay.message.WanMessage.Stop;
-import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.LocalLane;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +54,7 @@ class OutflowTest {
     lisbon.lane().adopt(Pair.after(second, 10));
     var left = LeftAhead.of(1 << Split.stripeOf(2), 9);
     var order = new Order(1, sydney.mark(), Offsets.startOf(2), Stop.NO, 999, 0, false, 0, left, 0);
-    var outflow = new Outflow(order, lisbon, new BacklogPace(0), 0);
+    var outflow = new Outflow(order, lisbon, 0);
     outflow.obey(order, 0, 0);
 
     assertEquals(3, outflow.due(0).position());
@@ -95,7 +94,7 @@ class OutflowTest {
   private static Outflow subscribe(LocalLane child, LocalLane parent) {
     var order =
         new Order(1, child.mark(), Offsets.startOf(child.position() + 1), Stop.NO, 999, 0, false);
-    var outflow = new Outflow(order, parent, new BacklogPace(0), 0);
+    var outflow = new Outflow(order, parent, 0);
     outflow.obey(order, 0, 0);
     return outflow;
   }
