@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import lantern.base.cluster.Region;
 import lantern.slices.message.SliceReply;
 
@@ -100,11 +101,7 @@ final class CommonLag {
   /** Whether a spare has no home late just now, whatever the others have shown. */
   boolean isOnTime(Contact spare, long nowNanos) {
     return ownStallNanos < NOISE_NANOS
-        && homes.stream().allMatch(home -> isOnTime(spare, home, nowNanos));
-  }
-
-  boolean isOnTime(Contact spare, Region home, long nowNanos) {
-    return excessNanos(spare, homes.indexOf(home), nowNanos) == 0;
+        && IntStream.range(0, homes.size()).allMatch(i -> excessNanos(spare, i, nowNanos) == 0);
   }
 
   private long excessNanos(Contact spare, int home, long nowNanos) {

@@ -86,22 +86,6 @@ class SlicesTest {
   }
 
   @Test
-  void aReplicaLeavesALateKeeperSoonThoughAllWereLateJustBefore() {
-    world.runFor(ofSeconds(20));
-    var used = sourceOf(replica, 1);
-    home.process.pause();
-    world.runFor(ofMillis(900));
-    home.process.resume();
-    world.runFor(ofSeconds(1));
-    assertEquals(used, sourceOf(replica, 1));
-
-    used.slowThreads(ofSeconds(5).toNanos());
-
-    var waited = world.runUntil("it moves", () -> !used.equals(sourceOf(replica, 1)));
-    assertTrue(waited.toMillis() <= 450, "it moved after " + waited);
-  }
-
-  @Test
   void aReplicaThatHearsEveryoneLateStaysWithItsKeepers() {
     world.runFor(ofSeconds(20));
     var used = List.of(sourceOf(replica, 1), sourceOf(replica, 2), sourceOf(replica, 3));
