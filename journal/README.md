@@ -65,7 +65,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Planning the trees](planning-the-trees.md). **Partly gone:** a full egress is now [shed, and the way back probed](shedding-copies.md).
 - [Shedding copies, and probing the way back](shedding-copies.md)
 - [Slow hosts are not full links](slow-hosts-are-not-links.md)
-- [Pieces belong to the lane](pieces-belong-to-the-lane.md)
+- [Pieces belong to the lane](pieces-belong-to-the-lane.md), and then [an heir for each puller](an-heir-for-each-puller.md)
 - [Healing at the link's rate](healing.md)
 - [A pause is not a cut](a-pause-is-not-a-cut.md)
 - [Spreading within a region](spreading-in-a-region.md). Its "porter" is now called the puller, and in a large region spreads only to its [column](columns.md).
