@@ -2,18 +2,26 @@ package lantern.edge.delivery;
 
 /**
  * What TCP has lately seen of some connections that leave this host. One whose other end is silent
- * says nothing, so a vanished reader or a dead peer counts for neither side.
+ * is only counted, so a vanished reader or a dead peer speaks for neither side.
  *
- * @param prompt connections whose last packet met no queue
- * @param late connections whose last packets met one
+ * @param prompt those whose last packet met no queue
+ * @param late those whose last packets met one
  * @param packets sent since the last look, as are the rest
  */
 public record Acks(
-    int prompt, int late, long packets, long lostPackets, long sentBytes, long receivedBytes) {
-  public static final Acks NONE = new Acks(0, 0, 0, 0, 0, 0);
+    int connections,
+    int prompt,
+    int late,
+    long packets,
+    long lostPackets,
+    long sentBytes,
+    long receivedBytes) {
+  public static final Acks NONE = new Acks(0, 0, 0, 0, 0, 0, 0);
+  public static final Acks SILENT = new Acks(1, 0, 0, 0, 0, 0, 0);
 
   public Acks plus(Acks more) {
     return new Acks(
+        connections + more.connections,
         prompt + more.prompt,
         late + more.late,
         packets + more.packets,

@@ -94,7 +94,7 @@ final class TcpInfo implements Supplier<Acks> {
   static Acks between(ByteBuffer before, ByteBuffer now) {
     int sinceSent = now.getInt(MILLIS_SINCE_SENT_AT);
     int sinceAck = now.getInt(MILLIS_SINCE_ACK_AT);
-    if (sinceAck > ALIVE_MILLIS) return Acks.NONE;
+    if (sinceAck > ALIVE_MILLIS) return Acks.SILENT;
     boolean isFresh = sinceAck <= FRESH_MILLIS && sinceSent <= ALIVE_MILLIS;
     boolean isDone = now.getInt(UNACKNOWLEDGED_AT) == 0 && now.getInt(UNSENT_BYTES_AT) == 0;
     // The first is the most that the last packet took. The second lags, so it never proves speed.
@@ -102,6 +102,7 @@ final class TcpInfo implements Supplier<Acks> {
     boolean isLate = millis - now.getInt(LEAST_MICROS_AT) / 1000 > QUEUE_MILLIS;
     int refused = !isDone && now.get(CONGESTION_STATE_AT) == WINDOW_REDUCED ? 1 : 0;
     return new Acks(
+        1,
         isFresh && isDone && !isLate ? 1 : 0,
         isFresh && isLate ? 1 : 0,
         now.getInt(SENT_AT) - before.getInt(SENT_AT) + refused,

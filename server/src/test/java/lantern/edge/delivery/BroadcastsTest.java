@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class BroadcastsTest {
   private static final int BYTES = 256 << 10;
-  private static final int AT_ONCE = Uplink.HARMLESS_BYTES / BYTES;
+  private static final int AT_ONCE = Window.HARMLESS_BYTES / BYTES;
   private static final Topic BIG = Scene.topic("big/board");
   private static final Topic OTHER = Scene.topic("quiet/board");
 

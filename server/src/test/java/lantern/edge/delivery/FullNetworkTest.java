@@ -36,6 +36,7 @@ class FullNetworkTest {
   private double othersQueueSeconds;
   private double backlogBytes;
   private long seenBytes;
+  private long leftBytes;
   private long lookedNanos = scene.nowNanos();
   private Acks readersAcks = Acks.NONE;
   private int looks;
@@ -45,6 +46,7 @@ class FullNetworkTest {
   FullNetworkTest() {
     scene.uplink.watch(this::look);
     scene.readersAcks = () -> readersAcks;
+    scene.leftBytes = this::takeLeftBytes;
   }
 
   @Test
@@ -121,13 +123,17 @@ class FullNetworkTest {
     scene.topics.publish(HOT, new byte[250_000]);
     for (int second = 0; second < 21; second++) {
       scene.passInNaps(1000);
-      assertTrue(backlogBytes < 2 * Uplink.HARMLESS_BYTES, backlogBytes + " B at " + second + " s");
+      assertTrue(backlogBytes < 2 * Window.HARMLESS_BYTES, backlogBytes + " B at " + second + " s");
     }
     assertEquals(0, mostLacking(crowd));
   }
 
   @Test
   void distantViewersOfALargeEventGetALargerWindow() {
+    assertDistantViewersAreSoonServed();
+  }
+
+  private void assertDistantViewersAreSoonServed() {
     capacity = 500 * CAPACITY;
     queueSeconds = 60;
     transferSeconds = 1;
@@ -291,7 +297,7 @@ class FullNetworkTest {
 
   @Test
   void soDoesANetworkWhoseViewersAreBehindAProxyOnThisHost() {
-    scene.readersAcks = () -> Acks.NONE;
+    scene.isBehindAProxy = true;
     assertAHotTopicLeavesRoom();
   }
 
@@ -299,20 +305,51 @@ class FullNetworkTest {
   @KnownBug("policer-behind-a-proxy")
   void andOneWithBoth() {
     queueSeconds = 0.002;
-    scene.readersAcks = () -> Acks.NONE;
+    scene.isBehindAProxy = true;
     assertAHotTopicLeavesRoom();
   }
 
   @Test
-  @KnownBug("large-event-fills-viewers-own-network")
   void aLargeEventDoesNotPileUpOnANetworkThatPeersDoNotShare() {
     scene.uplink.watch(this::lookWithPeersElsewhere);
     assertALargeEventDoesNotPileUp();
   }
 
+  @Test
+  void norBehindAProxyOnAHostWithNoPeer() {
+    hideEveryConnection();
+    assertALargeEventDoesNotPileUp();
+  }
+
+  @Test
+  void distantViewersGetALargerWindowThereToo() {
+    hideEveryConnection();
+    assertDistantViewersAreSoonServed();
+  }
+
+  @Test
+  void andThoseWhoVanishedThereDoNotStopTheRest() {
+    hideEveryConnection();
+    capacity = 100 * CAPACITY;
+    crowd(HOT, 100).forEach(Scene.Reader::vanish);
+    var stayers = crowd(HOT, 20);
+    scene.topics.publish(HOT, new byte[250_000]);
+    scene.passInNaps(2000);
+    assertEquals(0, mostLacking(stayers));
+  }
+
+  private void hideEveryConnection() {
+    scene.isBehindAProxy = true;
+    scene.uplink.watch(
+        () -> {
+          var _ = look();
+          return Acks.NONE;
+        });
+  }
+
   private Acks lookWithPeersElsewhere() {
     var _ = look();
-    return new Acks(1, 0, 0, 0, 0, 0);
+    return new Acks(1, 1, 0, 0, 0, 0, 0);
   }
 
   @Test
@@ -401,6 +438,12 @@ class FullNetworkTest {
     return reader.frames.stream().filter(Frame.Published.class::isInstance).count();
   }
 
+  private long takeLeftBytes() {
+    long bytes = leftBytes;
+    leftBytes = 0;
+    return bytes;
+  }
+
   /** Moves the fluid on, and says what the peers' links saw of it. */
   private Acks look() {
     double seconds = (scene.nowNanos() - lookedNanos) / 1e9;
@@ -414,6 +457,7 @@ class FullNetworkTest {
     isLate |= othersQueueSeconds > 0;
     carried = Math.min(carried, backlogBytes * seconds / transferSeconds);
     backlogBytes -= carried;
+    leftBytes += (long) carried;
     double dropped = Math.clamp(backlogBytes - capacity * queueSeconds, 0, carried / 3);
     long offered = (long) ((carried + dropped) / PACKET_BYTES);
     long lost = (long) (dropped / PACKET_BYTES + strayLostShare * offered);
@@ -421,7 +465,7 @@ class FullNetworkTest {
     lostPackets += lost;
     int late = isLate ? 1 : 0;
     long lostByReaders = lost + (long) (readersLostShare * offered);
-    readersAcks = new Acks(1 - late, late, offered, lostByReaders, 0, 0);
-    return new Acks(1 - late, late, offered, lost, (long) Math.min(peersBytes, carried), 0);
+    readersAcks = new Acks(1, 1 - late, late, offered, lostByReaders, 0, 0);
+    return new Acks(1, 1 - late, late, offered, lost, (long) Math.min(peersBytes, carried), 0);
   }
 }

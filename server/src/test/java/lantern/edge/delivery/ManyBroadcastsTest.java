@@ -27,7 +27,7 @@ class ManyBroadcastsTest {
             .flatMap(it -> it.frames.stream())
             .filter(Frame.Published.class::isInstance)
             .count();
-    assertTrue(copies > 0 && copies * BYTES <= Uplink.HARMLESS_BYTES, copies + " copies began");
+    assertTrue(copies > 0 && copies * BYTES <= Window.HARMLESS_BYTES, copies + " copies began");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import lantern.base.topic.Cursor;
@@ -22,6 +23,7 @@ final class Scene {
   Long lagMillis = 50L;
 
   boolean cutOff;
+  boolean isBehindAProxy;
 
   /** Near the point where nanoseconds wrap round, as they may. */
   private long nowNanos = Long.MAX_VALUE - MILLISECONDS.toNanos(1500);
@@ -31,10 +33,13 @@ final class Scene {
   /** Bytes of events that all readers have been sent. */
   long sentBytes;
 
-  final Uplink uplink = new Uplink(nowNanos);
+  final Uplink uplink = new Uplink(() -> this.leftBytes.getAsLong(), nowNanos);
+
+  /** What has left the host since the last call. By default, a very thin network's tick. */
+  LongSupplier leftBytes = () -> 20_000;
 
   /** What the connection of any reader who has not vanished says of the network. */
-  Supplier<Acks> readersAcks = () -> new Acks(1, 0, 0, 0, 0, 0);
+  Supplier<Acks> readersAcks = () -> new Acks(1, 1, 0, 0, 0, 0, 0);
 
   Scene() {
     this(1 << 20);
@@ -49,7 +54,7 @@ final class Scene {
 
   /** Every reader's packets wait in a queue, which drops a fifth of them. */
   void fillNetwork() {
-    readersAcks = () -> new Acks(0, 1, 10, 2, 0, 0);
+    readersAcks = () -> new Acks(1, 0, 1, 10, 2, 0, 0);
   }
 
   long nowNanos() {
@@ -166,7 +171,8 @@ final class Scene {
 
     @Override
     public Supplier<Acks> witness() {
-      return () -> hasVanished ? Acks.NONE : readersAcks.get();
+      if (isBehindAProxy) return () -> Acks.NONE;
+      return () -> hasVanished ? Acks.SILENT : readersAcks.get();
     }
 
     @Override

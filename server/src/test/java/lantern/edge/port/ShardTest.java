@@ -98,7 +98,7 @@ class ShardTest {
               spill,
               new RecentEvents(0),
               pressure,
-              new Uplink(System.nanoTime()));
+              new Uplink(() -> Long.MAX_VALUE, System.nanoTime()));
       assertInstanceOf(NoSuchElementException.class, fault.get(20, SECONDS));
     } finally {
       loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.condition.OS;
 
 /** The places are those of Linux's struct tcp_info. */
 class TcpInfoTest {
-  private static final Acks PROMPT = new Acks(1, 0, 0, 0, 0, 0);
-  private static final Acks LATE = new Acks(0, 1, 0, 0, 0, 0);
+  private static final Acks PROMPT = new Acks(1, 1, 0, 0, 0, 0, 0);
+  private static final Acks LATE = new Acks(1, 0, 1, 0, 0, 0, 0);
 
   private final ByteBuffer before = ByteBuffer.allocate(TcpInfo.BYTES);
   private final ByteBuffer now = ByteBuffer.allocate(TcpInfo.BYTES);
@@ -38,7 +38,7 @@ class TcpInfoTest {
   void aConnectionWithPacketsInFlightMayShowAQueueButNeverRulesOneOut() {
     sentAndAcknowledged(0, 0);
     now.putInt(24, 3);
-    assertEquals(Acks.NONE, acks());
+    assertEquals(Acks.SILENT, acks());
     now.putInt(68, 20_000);
     assertEquals(LATE, acks());
   }
@@ -47,21 +47,21 @@ class TcpInfoTest {
   void aSilentEndsResendsAreNoLosses() {
     sentAndAcknowledged(0, 600);
     now.putInt(100, 2).putInt(156, 2);
-    assertEquals(Acks.NONE, acks());
+    assertEquals(Acks.SILENT, acks());
   }
 
   @Test
   void norAreThoseThatProvedNeedless() {
     sentAndAcknowledged(200, 200);
     now.putInt(100, 5).putInt(216, 4).putInt(156, 20);
-    assertEquals(new Acks(0, 0, 20, 1, 0, 0), acks());
+    assertEquals(new Acks(1, 0, 0, 20, 1, 0, 0), acks());
   }
 
   @Test
   void aPacketThatTheHostsOwnQueueRefusedIsOne() {
     sentAndAcknowledged(200, 200);
     now.put(1, (byte) 2).putInt(144, 1000);
-    assertEquals(new Acks(0, 0, 1, 1, 0, 0), acks());
+    assertEquals(new Acks(1, 0, 0, 1, 1, 0, 0), acks());
   }
 
   @Test
