@@ -12,7 +12,7 @@
 
 **Cost.** One small write for a late watcher, about each 1.3 s at most. The status first shared the values' write, and `SlowLinkTest` failed, since it took a value's room.
 
-**What is left** is `sent-values-count-as-arrived`. The server counts a value as sent once it has begun to write it, and does not know what lies in the socket or the network. So a link that needs just under a second for each value leaves a watcher `live`, as does a socket that takes two values at once. A subscriber has the same blind spot, but on such a link its backlog grows and gives it away. A fix needs the client's or TCP's acknowledgements. The JavaScript client's round trips bound it at 7 s.
+**What was left** is [`sent-values-count-as-arrived`](sent-values-count-as-arrived.md). The server counts a value as sent once it has begun to write it, and does not know what lies in the socket or the network. So a link that needs just under a second for each value leaves a watcher `live`, as does a socket that takes two values at once. A subscriber has the same blind spot, but on such a link its backlog grows and gives it away. A fix needs the client's or TCP's acknowledgements. The JavaScript client's round trips bound it at 7 s.
 
 The tester's script takes 99 samples. 0.7.0 had one run. Of the two others, the first was before the status had its own write.
 

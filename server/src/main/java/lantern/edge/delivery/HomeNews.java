@@ -79,7 +79,13 @@ final class HomeNews {
   boolean tell(Collection<Subscription> subscriptions, boolean sharesWrite, long nowNanos) {
     Predicate<Region> isInDoubt = verdicts == null ? _ -> false : verdicts::doubts;
     boolean repeats =
-        statuses.tell(subscriptions, isInDoubt, sharesWrite, nowNanos, session::sendStatus);
+        statuses.tell(
+            subscriptions,
+            session.transitNanos(nowNanos),
+            isInDoubt,
+            sharesWrite,
+            nowNanos,
+            session::sendStatus);
     if (seals != null) seals.tell(session.userName(), session::send);
     return repeats;
   }

@@ -48,6 +48,16 @@ public interface Outlet {
    */
   boolean flush();
 
+  /** How many bytes it has written, ever. */
+  default long sentBytes() {
+    return 0;
+  }
+
+  /** How many of those the client's end has acknowledged; all, if that is not known. Not cheap. */
+  default long arrivedBytes() {
+    return sentBytes();
+  }
+
   /** Whether a flush would write nothing. An outlet may swallow frames that it is sent. */
   default boolean isEmpty() {
     return false;

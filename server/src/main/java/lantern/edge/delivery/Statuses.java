@@ -106,10 +106,12 @@ final class Statuses {
    * Returns whether any home is not live, and so will have to be repeated.
    *
    * @param subscriptions at least those that are behind
+   * @param transitNanos how far the client is behind what it has been sent
    * @param isInDoubt the homes that it must not be told are live
    */
   boolean tell(
       Collection<Subscription> subscriptions,
+      long transitNanos,
       Predicate<Region> isInDoubt,
       boolean sharesWrite,
       long nowNanos,
@@ -119,6 +121,8 @@ final class Statuses {
     hasAnyToRepeat = false;
     for (Told told : homes) {
       OptionalLong asOfNanos = told.home.asOfNanos();
+      if (transitNanos > 0 && asOfNanos.isPresent())
+        asOfNanos = OptionalLong.of(asOfNanos.getAsLong() - transitNanos);
       for (Subscription subscription : subscriptions) {
         if (subscription.feed.home != told.home) continue;
         asOfNanos = earlier(asOfNanos, subscription.completeAsOfNanos());

@@ -165,12 +165,21 @@ final class ValueWatch extends Subscription {
     epoch = feed.epoch();
     seq = at.seq();
     if (!session.outlet().withholds(latest)) {
-      session.deliver(feed, delta == null ? latest : delta, data);
+      session.deliver(
+          feed, delta == null ? latest : delta, data, session.nowNanos() - waitedNanos());
       if (takesDeltas) takeAsBase(latest);
     }
     sentNanos = session.nowNanos();
     isResting = pace != WatchPace.AT_ONCE && values.resting(pace).add(this);
     return true;
+  }
+
+  /** How long the feed has had a value that it lacks, or 0 if that is not known. */
+  private long waitedNanos() {
+    var lackedAsOf = completeAsOfNanos();
+    var homeAsOf = feed.home.asOfNanos();
+    if (lackedAsOf.isEmpty() || homeAsOf.isEmpty()) return 0;
+    return Math.max(0, homeAsOf.getAsLong() - lackedAsOf.getAsLong());
   }
 
   private void takeAsBase(Frame.Latest sent) {

@@ -267,6 +267,16 @@ abstract class Subscriber extends Client implements Outlet {
   }
 
   @Override
+  public long sentBytes() {
+    return wire.sentBytes();
+  }
+
+  @Override
+  public long arrivedBytes() {
+    return Transport.acknowledgedBytes(wire.channel()).orElse(wire.sentBytes());
+  }
+
+  @Override
   public boolean isEmpty() {
     return wire.isEmpty();
   }

@@ -18,7 +18,7 @@ final class StatusesTest {
     var told = new ArrayList<Frame.State>();
 
     for (boolean isInDoubt : List.of(true, false)) {
-      statuses.tell(List.of(), _ -> isInDoubt, false, 0, (it, _) -> told.add(it.state()));
+      statuses.tell(List.of(), 0, _ -> isInDoubt, false, 0, (it, _) -> told.add(it.state()));
     }
 
     assertEquals(List.of(Frame.State.LAGGING, Frame.State.LIVE), told);

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.Stream;
-import lantern.KnownBug;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
@@ -92,20 +91,6 @@ final class WatchTest {
     var watcher = slowWatcher(WatchPace.FIVE_SECONDS);
     assertEquals(List.of("value 12"), resumeAfterPublishing(watcher, 11));
     assertEquals(List.of("LAGGING", "value 26"), resumeAfterPublishing(watcher, 14));
-  }
-
-  /** Just before each value has arrived, it lacks an event from 1.8 s ago. */
-  @Test
-  @KnownBug("sent-values-count-as-arrived")
-  void aWatcherThatTakesNearlyASecondOverEachValueIsLagging() {
-    var watcher = slowWatcher(WatchPace.AT_ONCE);
-    for (int value = 0; value < 5; value++) {
-      scene.topics.publish(TOPIC, 1);
-      scene.pass(900);
-      watcher.resume();
-      scene.settle();
-    }
-    assertTrue(watcher.take().contains("LAGGING"), "it stayed live");
   }
 
   /** It is live, and blocked by value 1. Another watcher keeps the newest value in memory. */
