@@ -24,4 +24,12 @@
 
 **Test.** `StrayTest#evenIfTheHomeHearsNoneOfTheSoundReplicas`.
 
-**Still open: an ordinary minority.** One sound replica of three does the same, if the other two are cut off from it and from the home: `lone-minority-ends-the-hold`. Nobody can tell that from the death of the two. The cure would be to drop `isHiddenFromAColumn` from that condition, so that no minority's position counts. Every home would then keep its events for up to `max_hold` longer whenever a region has lost its majority. That has not been tried.
+## An ordinary minority
+
+**How it showed.** One sound replica of three does the same, if the other two are cut off from it and from the home: `lone-minority-ends-the-hold`. Nobody can tell that from the death of the two.
+
+**Fix.** No minority's position counts. That had been the rule only where some column keeps none of a home's lanes, and the code that worked this out is gone. The minority is still fed, and serves its own viewers.
+
+**Cost.** While a region has no majority, every home keeps its events for up to `max_hold` longer, as if that region were cut off. A region of two has none while either replica is down.
+
+**Test.** Two in `HoldEvidenceTest`. The second shows that such a hold ends.
