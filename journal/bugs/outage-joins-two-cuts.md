@@ -14,4 +14,14 @@
 
 **Cost.** One small message a second from each such replica, until the leader has acted.
 
-**What remains.** The word is only in memory. It is lost if every replica that heard the region restarts before the home works again. `WholeHoldTest.orHasRestartedSince` shows that, under a mark.
+## When that replica restarts
+
+The word was only in memory, so it was lost if every replica that heard the region restarted before the home worked again.
+
+**Fix.** While there is no leader to tell, the replica stores the word as the name of an empty file, as it already did for expiry that it had heard of (`NamedPosition`). The next process goes on from there. The word is a fact about a position, so an old file renews no hold. Release 0.8.0 ignores the file.
+
+**Cost.** One fsync for each lane and returning region, in an outage.
+
+**Test.** `WholeHoldTest.orHasRestartedSince`, and its mutant.
+
+**What no fix can cover.** If every replica that heard the region loses its disk, or dies within seconds of hearing it, the home has no evidence of the return.

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import lantern.base.cluster.Region;
 import lantern.base.meter.Usage;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
@@ -80,6 +81,12 @@ public interface LaneIndex {
 
   /** Takes word of expiry from a replica that has later entries. It counts once it is stored. */
   void hearExpiry(Epoch epoch, long throughPosition);
+
+  /** Soon stores that an absent region was back and had this much, for the next process. */
+  void storeReturn(Region region, Epoch epoch, long throughPosition);
+
+  /** What an earlier process so stored of the applied entries, or 0. */
+  long storedReturn(Region region);
 
   /** Whether a replay has lately read expired events here. */
   boolean isReplayingExpired();

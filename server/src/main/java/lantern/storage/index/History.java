@@ -6,8 +6,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import lantern.base.batch.AppliedLane;
 import lantern.base.batch.Batch;
@@ -66,9 +68,15 @@ final class History implements AutoCloseable {
   volatile long copiedFrom;
 
   /** The core thread hears of expiry, and the background thread stores that before it counts. */
-  volatile HeardExpiry unstoredExpiry = HeardExpiry.NONE;
+  volatile NamedPosition unstoredExpiry = NamedPosition.NONE;
 
-  volatile HeardExpiry heardExpiry = HeardExpiry.NONE;
+  volatile NamedPosition heardExpiry = NamedPosition.NONE;
+
+  /** By subject, the returns of regions that the core thread has heard of. */
+  final Map<String, NamedPosition> unstoredReturns = new ConcurrentHashMap<>();
+
+  /** What was stored as this process started. */
+  volatile Map<String, NamedPosition> foundPositions = Map.of();
 
   private final long headsThrough;
   private volatile @Nullable Flaw flaw;

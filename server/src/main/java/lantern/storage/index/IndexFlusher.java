@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import lantern.base.batch.TopicDigest;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,7 @@ final class IndexFlusher {
               } finally {
                 history.runs.tick();
               }
+              storeReturns(history);
               if (laneFiles.log().hasRoom()) laneFiles.store().merge(history.heads);
             });
     if (isDone) isFailing = false;
@@ -141,9 +143,16 @@ final class IndexFlusher {
 
   private void storeHeardExpiry(History history) throws IOException {
     var heard = history.unstoredExpiry;
-    if (heard.equals(HeardExpiry.NONE) || heard.equals(history.heardExpiry)) return;
-    heard.store(laneFiles.folder());
+    if (heard.equals(NamedPosition.NONE) || heard.equals(history.heardExpiry)) return;
+    heard.store(NamedPosition.EXPIRED, laneFiles.folder());
     history.heardExpiry = heard;
+  }
+
+  private void storeReturns(History history) throws IOException {
+    for (var heard : new TreeMap<>(history.unstoredReturns).entrySet()) {
+      heard.getValue().store(heard.getKey(), laneFiles.folder());
+      history.unstoredReturns.remove(heard.getKey(), heard.getValue());
+    }
   }
 
   private boolean isCheckpointDue(History history) {

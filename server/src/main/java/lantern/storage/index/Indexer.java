@@ -19,6 +19,7 @@ import lantern.base.batch.Packer;
 import lantern.base.batch.TopicDigest;
 import lantern.base.batch.Unpacker;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex;
 import lantern.base.log.LaneLog;
@@ -141,7 +142,8 @@ final class Indexer implements LaneIndex, AutoCloseable {
     }
     history.shownThrough = history.appliedThrough();
     if (history.keys != null) history.keys.settle();
-    history.heardExpiry = HeardExpiry.read(laneFiles.folder(), history.last().epoch());
+    history.foundPositions = NamedPosition.read(laneFiles.folder(), history.last().epoch());
+    history.heardExpiry = found(NamedPosition.EXPIRED);
     applier.resume(history, dictionaryPosition);
     startOverIfUnfit();
   }
@@ -320,10 +322,25 @@ final class Indexer implements LaneIndex, AutoCloseable {
   @Override
   public void hearExpiry(Epoch epoch, long throughPosition) {
     var last = history.last();
-    long through = new HeardExpiry(epoch, throughPosition).throughPositionIn(last);
+    long through = new NamedPosition(epoch, throughPosition).throughPositionIn(last);
     if (through > Math.max(expiredThrough(), history.unstoredExpiry.throughPositionIn(last))) {
-      history.unstoredExpiry = new HeardExpiry(epoch, through);
+      history.unstoredExpiry = new NamedPosition(epoch, through);
     }
+  }
+
+  @Override
+  public void storeReturn(Region region, Epoch epoch, long throughPosition) {
+    var heard = new NamedPosition(epoch, throughPosition);
+    history.unstoredReturns.put(NamedPosition.returned(region), heard);
+  }
+
+  @Override
+  public long storedReturn(Region region) {
+    return found(NamedPosition.returned(region)).throughPositionIn(history.last());
+  }
+
+  private NamedPosition found(String subject) {
+    return history.foundPositions.getOrDefault(subject, NamedPosition.NONE);
   }
 
   @Override

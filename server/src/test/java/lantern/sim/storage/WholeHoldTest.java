@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Room;
 import lantern.base.topic.Topic;
@@ -73,7 +72,6 @@ class WholeHoldTest {
   }
 
   @Test
-  @KnownBug("outage-joins-two-cuts")
   void orHasRestartedSince() {
     healACutDuringAnOutage();
 
