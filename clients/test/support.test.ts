@@ -11,7 +11,6 @@ import { Cluster, LAUNCHER, until } from './cluster.ts';
 import { newPage, PHONE } from './console.ts';
 import { turnFeed } from './feeds.ts';
 import { jsonCall as call } from './json-call.ts';
-import { knownBug } from './marks.ts';
 import { RawSocket, tokenOf } from './people.ts';
 
 const MARKUP = '<img id=planted src=x onerror=alert(1)>&x=+?#é';
@@ -191,30 +190,54 @@ test('a support engineer finds out in the console why a user missed an edit', as
   doesNotMatch(story, /chat/);
 });
 
-test(
-  'an edit that a user got through a feed is shown as sent',
-  knownBug('support-misses-feed-readers'),
-  async (t) => {
-    const [feed, topic] = ['lisbon/overview/*', 'lisbon/overview/plan'];
-    const addresses = [at('lisbon-1').client];
-    const cursor = await turnFeed(addresses, feed, true, backend);
-    const lantern = new Lantern({
-      addresses,
-      token: user('fay', { subscribe: [feed] }),
-      WebSocket,
-    });
-    t.after(() => lantern.close());
-    let events = 0;
-    lantern.feed(feed, { cursor, onEvent: () => events++, onReset() {} });
+test('an edit that a user got through a feed is not denied, and its reader is listed', async (t) => {
+  const [feed, topic] = ['lisbon/overview/*', 'lisbon/overview/plan'];
+  const addresses = [at('lisbon-1').client];
+  const cursor = await turnFeed(addresses, feed, true, backend);
+  const lantern = new Lantern({ addresses, token: user('fay', { subscribe: [feed] }), WebSocket });
+  t.after(() => lantern.close());
+  let events = 0;
+  lantern.feed(feed, { cursor, onEvent: () => events++, onReset() {} });
+  await store({ topic, data: 1 });
+  await until('she has the edit', () => events > 0);
+
+  const page = await openConsole(t, `${at('lisbon-1').admin}/#support?user=fay&topic=${topic}`);
+
+  const row = page.getByRole('region', { name: 'Events' }).getByRole('row', { name: /^#1 / });
+  match(await row.innerText(), /unknown\s+It may have been sent in the feed lisbon\/overview\/\*/);
+  const partsFor = async (name: string) => {
+    const url = `${at('lisbon-1').admin}/v1/connections?sub=fay&topic=${name}`;
+    const reply = await fetch(url, { headers: { authorization: `Bearer ${staff}` } });
+    const { connections } = await reply.json();
+    return connections.map(({ topics }: { topics: object[] }) => topics.length);
+  };
+  deepEqual([await partsFor(topic), await partsFor('lisbon/overviews/plan')], [[1], []]);
+});
+
+test('nor is one that was sent on a subscription which is no longer on record', async (t) => {
+  const topic = 'lisbon/roaming/a';
+  const gus = new RawSocket(t, at('lisbon-1').client, user('gus', { subscribe: ['*'] }));
+  await until('it is let in', () => gus.all('authed').length > 0);
+  const visit = async (name: string, cursor?: string, meanwhile = async () => {}) => {
+    const left = gus.all('unsubscribed').length;
+    gus.send(subscribe(name, cursor));
+    await meanwhile();
+    gus.send({ type: 'unsubscribe', topic: name });
+    await until('it has left', () => gus.all('unsubscribed').length > left);
+  };
+  await visit(topic, '0', async () => {
     await store({ topic, data: 1 });
-    await until('she has the edit', () => events > 0);
+    await until('it has the edit', () => gus.all('event').length > 0);
+  });
+  for (let n = 0; n < 20; n++) await visit(`lisbon/roaming/other${n}`);
+  // The refusal alone would pass for the cause.
+  await visit(topic, 'malformed');
 
-    const page = await openConsole(t, `${at('lisbon-1').admin}/#support?user=fay&topic=${topic}`);
+  const page = await openConsole(t, `${at('lisbon-1').admin}/#support?user=gus&topic=${topic}`);
 
-    const row = page.getByRole('region', { name: 'Events' }).getByRole('row', { name: /^#1 / });
-    match(await row.innerText(), /\bsent\s+By lisbon-1/);
-  },
-);
+  const row = page.getByRole('region', { name: 'Events' }).getByRole('row', { name: /^#1 / });
+  match(await row.innerText(), /unknown\s.*left more topics than are on record/);
+});
 
 test('a reset, a topic that was left and a cut are each named as the cause', async (t) => {
   const topic = 'lisbon/causes/a';

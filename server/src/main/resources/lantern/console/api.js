@@ -30,7 +30,7 @@ import { byId } from './dom.js';
  * @typedef {{time: string, type: string, code: string, topic?: string, home?: string, cursor?: string, message?: string}} Notice
  * @typedef {{process: string, region: string, user: string | null, address: string | null, forwarded_for: string | null, transport: string}} Peer
  * @typedef {{opened_at: string, age_ms: number, ended_at: string | null, reason: string | null, message: string | null}} Life
- * @typedef {Peer & Life & {stalled: boolean, topic_count: number, topics: Followed[], earlier_topics: Followed[], notices: Notice[]}} Connection
+ * @typedef {Peer & Life & {stalled: boolean, topic_count: number, topics: Followed[], earlier_topics: Followed[], lacks_earlier_topics?: boolean | null, notices: Notice[]}} Connection
  * @typedef {{connections: Connection[], connection_count: number, ended: Connection[], ended_count: number, forgotten_until: string | null, unanswered: Unanswered[]}} ConnectionsView
  * @typedef {{seq: number, time: string | null, bytes: number, preview: string | null}} StoredEvent
  * @typedef {{topic: string, epoch: string, head: number, state: HomeState, lag_ms: number | null, truncated: boolean, events: StoredEvent[]}} TopicView

@@ -52,7 +52,11 @@ export function explain(event, { topic, epoch }, who) {
     )
     .sort((a, b) => a.asked_at.localeCompare(b.asked_at));
   const short = stretches.filter(({ last }) => last < event.seq);
-  const fate = sent(event, stretches) ?? waiting(short) ?? skipped(event.seq, short);
+  const fate =
+    sent(event, stretches) ??
+    waiting(short) ??
+    skipped(event.seq, short) ??
+    throughFeed(event, topic, connections);
   if (fate) return fate;
   const cause = causeOfAbsence(event, topic, connections, short);
   const gap = gapInRecords(event, who);
@@ -67,8 +71,32 @@ export function explain(event, { topic, epoch }, who) {
 function gapInRecords({ time }, who) {
   if (who.unanswered.length > 0) return 'A process that did not answer may have sent it.';
   if (isCutShort(who)) return 'A connection that is not listed may have been sent it.';
+  const isPartial = (/** @type {Connection} */ one) =>
+    one.lacks_earlier_topics && !endedBefore(time, one.ended_at);
+  if ([...who.connections, ...who.ended].some(isPartial))
+    return 'A connection has left more topics than are on record, and may have been sent it.';
   if (!who.forgotten_until || (time && time > who.forgotten_until)) return '';
   return `It may have been sent on a connection that ended by ${moment(who.forgotten_until)}, whose record is gone.`;
+}
+
+/** @type {(time: string | null, end: string | null) => boolean} */
+const endedBefore = (time, end) => time !== null && end !== null && end < time;
+
+/**
+ * A feed numbers its events afresh, so its cursors do not say whether it got as far as this one.
+ * @type {(event: StoredEvent, topic: string, connections: Connection[]) => Fate | undefined}
+ */
+function throughFeed({ time }, topic, connections) {
+  for (const { topics, earlier_topics, process, opened_at, ended_at } of connections) {
+    for (const { topic: part, left_at } of [...topics, ...earlier_topics]) {
+      const prefix = /^(.*\/)\*\/\d$/.exec(part)?.[1];
+      if (!prefix || !topic.startsWith(prefix) || endedBefore(time, left_at ?? ended_at)) continue;
+      const where = `${process}, on the connection of ${moment(opened_at)}`;
+      const why = `It may have been sent in the feed ${prefix}*, which this user read from ${where}.`;
+      return { tone: 'unknown', label: 'unknown', why };
+    }
+  }
+  return undefined;
 }
 
 /** @type {(event: StoredEvent, stretches: Stretch[]) => Fate | undefined} */

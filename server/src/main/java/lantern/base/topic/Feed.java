@@ -59,6 +59,13 @@ public record Feed(String prefix) {
     return topic.laneAmong(PARTS);
   }
 
+  /** Whether a reader of the first gets the second's events: it is that topic, or shows it. */
+  public static boolean carries(Topic read, Topic topic) {
+    if (!read.isPart()) return read.equals(topic);
+    return partNumberOf(read) == partNumberOf(topic)
+        && topic.name().startsWith(ofPart(read).prefix + "/");
+  }
+
   public static boolean isOnAt(long partSeq) {
     return (partSeq & RANGE) != 0;
   }

@@ -41,7 +41,10 @@ final class Notices {
     else bytes -= own.bytes;
     // A client that keeps asking in vain would otherwise push out all else.
     if (notice instanceof SessionReport.Told(Frame.Failure failure, _)) removeSame(failure, own);
-    if (own.notices.size() == MAX_EACH) own.bytes -= own.notices.removeFirst().heapBytes();
+    if (own.notices.size() == MAX_EACH) {
+      noteDropped(session, own.notices.getFirst());
+      own.bytes -= own.notices.removeFirst().heapBytes();
+    }
     own.notices.add(notice);
     own.bytes += notice.heapBytes();
     bySession.putLast(session, own);
@@ -56,7 +59,13 @@ final class Notices {
 
   void forget(Session session) {
     var own = bySession.isEmpty() ? null : bySession.remove(session);
-    if (own != null) bytes -= own.bytes;
+    if (own == null) return;
+    bytes -= own.bytes;
+    own.notices.forEach(notice -> noteDropped(session, notice));
+  }
+
+  private static void noteDropped(Session session, SessionReport.Notice notice) {
+    session.lacksEarlierTopics |= notice instanceof SessionReport.Left;
   }
 
   private List<SessionReport.Notice> keptOf(Session session) {

@@ -12,9 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isStalled its client had not read what was last sent
  * @param topicCount includes those that {@code places} leaves out
+ * @param lacksEarlierTopics it has left topics whose notices were dropped for room
  */
 public record SessionReport(
-    boolean isStalled, int topicCount, List<Place> places, List<Notice> notices) {
+    boolean isStalled,
+    int topicCount,
+    List<Place> places,
+    List<Notice> notices,
+    boolean lacksEarlierTopics) {
   /**
    * One subscription, watch or membership of a room.
    *

@@ -38,9 +38,14 @@ final class Subscriptions {
     return byTopic.values();
   }
 
-  /** Its subscription to that topic, and its watch of that topic's roster. */
+  /**
+   * Its subscriptions to that topic and to feeds that show it, and its watch of that topic's
+   * roster.
+   */
   List<Subscription> on(Topic topic) {
-    return all().stream().filter(it -> topic.equals(SessionReport.Place.nameOf(it))).toList();
+    return all().stream()
+        .filter(it -> Feed.carries(SessionReport.Place.nameOf(it), topic))
+        .toList();
   }
 
   /** Keeps the events of each cursor that had come by then, and whose replay has yet to end. */

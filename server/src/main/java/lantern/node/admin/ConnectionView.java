@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param ageMs until it ended, if it has
  * @param stalled the client had not read what it was last sent
  * @param topicCount includes those that {@code topics} leaves out
+ * @param lacksEarlierTopics it left more than {@code earlierTopics} has. Null from release 0.8.0
  */
 public record ConnectionView(
     String process,
@@ -43,6 +44,7 @@ public record ConnectionView(
     int topicCount,
     List<Followed> topics,
     List<Followed> earlierTopics,
+    @Nullable Boolean lacksEarlierTopics,
     List<Notice> notices) {
   /**
    * It was sent the events after {@code from}, through {@code cursor}. A watch is sent only some.
@@ -117,6 +119,7 @@ public record ConnectionView(
             .sorted(Comparator.comparing(Followed::topic))
             .toList(),
         earlier,
+        session.lacksEarlierTopics(),
         notices);
   }
 

@@ -32,7 +32,7 @@ final class WhoCommand implements Callable<Integer> {
   @Option(
       names = "--topic",
       paramLabel = "TOPIC",
-      description = "Only those that follow this topic, did, or were refused it.")
+      description = "Only those that follow this topic or a feed of it, did, or were refused it.")
   private String topic = "";
 
   @Option(
@@ -89,6 +89,8 @@ final class WhoCommand implements Callable<Integer> {
             .sorted()
             .collect(Collectors.toCollection(ArrayList::new));
     story.addFirst(it.openedAt() + " opened");
+    if (Boolean.TRUE.equals(it.lacksEarlierTopics()))
+      story.add(1, "It followed more topics, which are no longer on record.");
     if (it.endedAt() != null)
       story.add(it.endedAt() + " ended (" + it.reason() + "): " + it.message());
     return Stream.of(Stream.of(title), story.stream().map("  "::concat), Stream.of(""))

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.SessionReport;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,11 @@ public record ConnectionQuery(@Nullable String user, @Nullable Topic topic, int 
    */
   public boolean wants(SessionReport session) {
     if (topic == null || !session.places().isEmpty()) return true;
-    for (var notice : session.notices()) if (topic.name().equals(notice.topic())) return true;
+    for (var notice : session.notices()) {
+      if (topic.name().equals(notice.topic())) return true;
+      if (notice instanceof SessionReport.Left left && Feed.carries(left.place().topic(), topic))
+        return true;
+    }
     return false;
   }
 

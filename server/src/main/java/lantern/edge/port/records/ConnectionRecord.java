@@ -2,6 +2,7 @@ package lantern.edge.port.records;
 
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.SocketAddress;
+import lantern.base.topic.Feed;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.SessionReport;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +50,14 @@ public record ConnectionRecord(
 
   /** Without its other topics. */
   ConnectionRecord on(Topic topic) {
-    var places = session.places().stream().filter(it -> it.topic().equals(topic)).toList();
+    var places = session.places().stream().filter(it -> Feed.carries(it.topic(), topic)).toList();
     var narrow =
-        new SessionReport(session.isStalled(), session.topicCount(), places, session.notices());
+        new SessionReport(
+            session.isStalled(),
+            session.topicCount(),
+            places,
+            session.notices(),
+            session.lacksEarlierTopics());
     return new ConnectionRecord(
         user, address, forwardedFor, isWebSocket, openedNanos, atNanos, narrow, ending);
   }

@@ -32,7 +32,7 @@ class EndedConnectionsTest {
   }
 
   private void end(String user) {
-    var session = new SessionReport(false, 0, List.of(), List.of());
+    var session = new SessionReport(false, 0, List.of(), List.of(), false);
     ended.add(new ConnectionRecord(user, null, null, true, 0, 1, session, Ending.DISCONNECTED));
   }
 
