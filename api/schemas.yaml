@@ -149,6 +149,7 @@ $defs:
       topic: { $ref: "#/$defs/Topic" }
       cursor: { $ref: "#/$defs/Cursor" }
       last: { type: integer, minimum: 0, maximum: 1000 }
+      resumes: { description: The cursor is judged as of when this connection opened., type: boolean }
       owned_after: { description: Asks for that field in `subscribed`., type: boolean }
   WatchFrame:
     description: Asks for the newest event, and then newer ones. The cursor names a value that you have.

@@ -203,14 +203,16 @@ func (s *session) holdsUpOthers(st *stream) bool {
 	return false
 }
 
-func (s *session) ask(st *stream) {
+func (s *session) ask(st *stream) { s.askAs(st, st.request) }
+
+func (s *session) askAs(st *stream, r request) {
 	switch {
 	case st.err != nil || s.conn.session != s:
 	case st.isFull():
 		s.parked[st] = true
 	default:
 		s.asked[st.request.Topic], st.isAnswered = st, false
-		s.send(st.request)
+		s.send(r)
 	}
 }
 
@@ -228,7 +230,9 @@ func (s *session) emptied(st *stream) {
 	s.hasRoom.raise()
 	if s.parked[st] {
 		delete(s.parked, st)
-		s.ask(st)
+		resumed := st.request
+		resumed.Resumes = true
+		s.askAs(st, resumed)
 	}
 }
 

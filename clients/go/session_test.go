@@ -42,3 +42,20 @@ func TestAFeedsPartIsNotParkedForItsOthers(t *testing.T) {
 		t.Fatal("its cursor would be judged again")
 	}
 }
+
+func TestAParkedStreamSaysThatItResumes(t *testing.T) {
+	full := &stream{request: request{Type: "subscribe", Topic: "a/b", Cursor: "e-9"}, bytes: streamBufferBytes + 1}
+	conn := &connection{streams: map[string]*stream{"a/b": full, "a/quiet": {}}}
+	s := &session{conn: conn, asked: map[string]*stream{}, parked: map[*stream]bool{}}
+	conn.session = s
+	s.locked(func() { s.waitForRoom(full) })
+	full.bytes = 0
+	s.emptied(full)
+	want := request{Type: "subscribe", Topic: "a/b", Cursor: "e-9", Resumes: true}
+	if len(s.outbox) != 1 || s.outbox[0] != want {
+		t.Fatalf("it sent %+v", s.outbox)
+	}
+	if full.request.Resumes {
+		t.Fatal("it would say so on its next socket too")
+	}
+}

@@ -14,6 +14,7 @@ type request struct {
 	Topic   string  `json:"topic,omitempty"`
 	Cursor  string  `json:"cursor,omitempty"`
 	Last    int     `json:"last,omitempty"`
+	Resumes bool    `json:"resumes,omitempty"` // The replica is not to judge the cursor afresh.
 	EveryMs int64   `json:"every_ms,omitempty"`
 	Token   string  `json:"token,omitempty"`
 	Seconds int     `json:"seconds,omitempty"`

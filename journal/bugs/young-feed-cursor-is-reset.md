@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_slow_feed_keeps_the_replay_that_was_accepted`, and its like in `session_test.go`.
 
-**Still open.** A feed that shares its client with another reader is left as before: `parked-replay-is-reset`.
+A feed that shares its client with another reader [needed a second fix](parked-replay-is-reset.md).

@@ -352,7 +352,6 @@ def test_a_watch_from_past_the_head_gets_the_newest_value():
     assert asyncio.run(play()) == 7
 
 
-@known_bug("parked-replay-is-reset")
 def test_a_pause_does_not_lose_a_replay_whose_events_have_since_expired():
     async def handle(socket):
         has_expired = False
@@ -362,8 +361,10 @@ def test_a_pause_does_not_lose_a_replay_whose_events_have_since_expired():
             frames = [{"type": f"{request['type']}d", **place}]
             if request["type"] == "subscribe" and request["topic"] == "a/b":
                 event = {"type": "event", **place, "data": "x" * 100_000}
-                frames += [{**event, "seq": seq} for seq in range(1, 21)]
-                if has_expired:
+                held = int(request["cursor"].removeprefix("e-"))
+                frames[0]["seq"] = held
+                frames += [{**event, "seq": seq} for seq in range(held + 1, 21)]
+                if has_expired and not request.get("resumes"):
                     frames = [{"type": "reset", **place, "seq": 20, "reason": "expired"}]
                 has_expired = True
             for frame in frames:

@@ -104,14 +104,15 @@ class Session:
                 stream.interrupt()
             self._withdraw_statuses()
 
-    def ask(self, stream: Stream) -> None:
+    def ask(self, stream: Stream, **options: object) -> None:
         if stream.is_ended:
             return
         if stream.has_room.is_set():
             self._asked[stream.topic] = stream
-            self._send(**stream.request())
+            self._send(**stream.request(), **options)
         else:
-            self._start(self._ask_later(stream, 0))
+            # The wait is this client's own, so the replica is not to judge the cursor afresh.
+            self._start(self._ask_later(stream, 0, resumes=True))
 
     def leave(self, stream: Stream) -> None:
         if self._asked.pop(stream.topic, None):
@@ -198,10 +199,10 @@ class Session:
             for other in self._streams.values()
         )
 
-    async def _ask_later(self, stream: Stream, wait: float) -> None:
+    async def _ask_later(self, stream: Stream, wait: float, **options: object) -> None:
         await asyncio.sleep(wait)
         await stream.has_room.wait()
-        self.ask(stream)
+        self.ask(stream, **options)
 
     async def _watch(self, allowed: float) -> None:
         while self._silence <= allowed:

@@ -33,7 +33,6 @@ import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Session;
-import lantern.edge.delivery.Start;
 import lantern.edge.port.compression.Offers;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.protocol.ClientFrame;
@@ -452,7 +451,7 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
           if (seals == null) session.say(new Frame.Ping());
           else session.showSeals(shard.parts.seals(), shard.parts.seals().read(seals));
         }
-        case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
+        case ClientFrame.Subscribe request -> subscribe(request, session);
         case ClientFrame.Join _, ClientFrame.Leave _ when awaitsJudgement() -> unjudged = text;
         case ClientFrame.Join join ->
             PresenceJson.join(join, shard.names, grant, this::isClearedBy, rostersOn(session));
@@ -473,11 +472,14 @@ final class WebSocket extends Subscriber implements RosterWatches.Wire {
     holdBackIfFlooded();
   }
 
-  private void subscribe(String name, Start start, Session session) {
+  private void subscribe(ClientFrame.Subscribe request, Session session) {
     try {
-      session.subscribe(shard.names.resolveOrPart(name), start);
+      Topic topic = shard.names.resolveOrPart(request.topic());
+      // It gets no more than it could have had by subscribing then, and reading slowly.
+      if (request.resumes()) session.subscribe(topic, request.start(), openedNanos);
+      else session.subscribe(topic, request.start());
     } catch (Refusal refusal) {
-      session.say(refusal.asFrame(name));
+      session.say(refusal.asFrame(request.topic()));
     }
   }
 

@@ -34,6 +34,25 @@ class WebSocketTest {
   }
 
   @Test
+  void aCursorThatResumesIsJudgedAsOfWhenItsConnectionOpened() throws IOException {
+    String subscribe = "{'type':'subscribe','topic':'lisbon/board','cursor':'k3x9-1'%s}";
+    port.topics.clock = System::nanoTime;
+    port.topics.publish(Port.BOARD, 2);
+    Caller resuming = port.connect().upgrade();
+    Caller ordinary = port.connect().upgrade();
+    String roundTrip = "{'type':'unsubscribe','topic':''}";
+    resuming.say(roundTrip).expectFrame("'unsubscribed'");
+
+    port.topics.expireAll(Port.BOARD);
+    // Its thread reads the clock only as it works.
+    ordinary.say(roundTrip).expectFrame("'unsubscribed'");
+
+    resuming.say(subscribe.formatted(",'resumes':true")).expectFrame("'subscribed'");
+    ordinary.say(subscribe.formatted("")).expectFrame("'expired'");
+    port.connect().upgrade().say(subscribe.formatted(",'resumes':true")).expectFrame("'expired'");
+  }
+
+  @Test
   void framesAreSpeltAsDocumented() throws IOException {
     port.topics.publish(BOARD, 2);
     Caller socket = port.webSocket();

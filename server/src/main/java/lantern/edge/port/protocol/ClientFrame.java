@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ClientFrame {
   record Auth(String token) implements ClientFrame {}
 
-  record Subscribe(String topic, Start start) implements ClientFrame {}
+  /**
+   * @param resumes the client had left the topic on this connection only for want of room
+   */
+  record Subscribe(String topic, Start start, boolean resumes) implements ClientFrame {}
 
   record Unsubscribe(String topic) implements ClientFrame {}
 
@@ -44,6 +47,7 @@ public sealed interface ClientFrame {
     String everyMillis = "0";
     boolean takesDeltas = false;
     boolean asksClaim = false;
+    boolean resumes = false;
     Start start = new Start.Latest();
     for (String name; (name = json.nextMember()) != null; ) {
       switch (name) {
@@ -62,6 +66,7 @@ public sealed interface ClientFrame {
         case "every_ms" -> everyMillis = json.takeNull() ? "0" : new String(json.value(), UTF_8);
         case "delta" -> takesDeltas = !json.takeNull() && json.bool("delta");
         case "owned_after" -> asksClaim = !json.takeNull() && json.bool("owned_after");
+        case "resumes" -> resumes = !json.takeNull() && json.bool("resumes");
         default -> json.skipValue();
       }
     }
@@ -69,9 +74,10 @@ public sealed interface ClientFrame {
     return switch (required(type, "type")) {
       case "auth" -> new Auth(required(token, "token"));
       case "subscribe" ->
-          new Subscribe(required(topic, "topic"), start.orLast(last).withClaim(asksClaim));
+          new Subscribe(required(topic, "topic"), start.orLast(last).withClaim(asksClaim), resumes);
       case "watch" ->
-          new Subscribe(required(topic, "topic"), start.watchedEvery(everyMillis, takesDeltas));
+          new Subscribe(
+              required(topic, "topic"), start.watchedEvery(everyMillis, takesDeltas), false);
       case "unsubscribe" -> new Unsubscribe(required(topic, "topic"));
       case "join" ->
           new Join(required(topic, "topic"), id, state == null ? "null".getBytes(UTF_8) : state);
