@@ -7,6 +7,7 @@ import lantern.replication.health.ProcessorUse;
 public final class CountedUse implements ProcessorUse {
   long turnsNanos;
   long otherThreadsNanos;
+  long queuedNanos;
   long stolenNanos;
   LongSupplier portNanos = () -> 0;
 
@@ -27,7 +28,7 @@ public final class CountedUse implements ProcessorUse {
 
   @Override
   public long queuedNanos() {
-    return 0;
+    return queuedNanos;
   }
 
   @Override

@@ -48,9 +48,14 @@ public final class SlowHost {
     return each(machine, () -> machine.use.stolenNanos += (long) (share * STEP_NANOS));
   }
 
-  /** The process's other threads use this share of its processor, and delay nothing. */
-  public static Runnable occupy(Machine machine, double share) {
-    return each(machine, () -> machine.use.otherThreadsNanos += (long) (share * STEP_NANOS));
+  /** The kernel counts the process as busy, and its core thread as behind its own other threads. */
+  public static Runnable crowd(Machine machine) {
+    return each(
+        machine,
+        () -> {
+          machine.use.otherThreadsNanos += STEP_NANOS * 4 / 5;
+          machine.use.queuedNanos += STEP_NANOS * 3 / 5;
+        });
   }
 
   private static Runnable each(Machine machine, Runnable step) {

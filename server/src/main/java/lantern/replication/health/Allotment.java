@@ -9,18 +9,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param withheldNanos of each second, the replica waited for a processor that it was not using
  *     itself
  * @param stolenNanos of each second, a hypervisor kept the host's processors waiting
+ * @param delayNanos of each second, over about ten, the core thread waited for any reason, or the
+ *     host had stolen
  * @param arrivalsPerSecond how many more viewers the processor time that is left could take
  */
-record Allotment(long withheldNanos, long stolenNanos, int arrivalsPerSecond) {
+record Allotment(long withheldNanos, long stolenNanos, long delayNanos, int arrivalsPerSecond) {
   /** A host that loses more than this is starved. */
   static final long STARVED_NANOS = MILLISECONDS.toNanos(250);
 
   /** However much time it has to spare. */
   static final int MOST_ARRIVALS = 500;
 
-  static final Allotment UNTOLD = new Allotment(Waits.UNKNOWN, Waits.UNKNOWN, MOST_ARRIVALS);
+  static final Allotment UNTOLD =
+      new Allotment(Waits.UNKNOWN, Waits.UNKNOWN, Waits.UNKNOWN, MOST_ARRIVALS);
 
   private static final long LOSS_NEWS_NANOS = STARVED_NANOS / 4;
+  private static final long DELAY_NEWS_NANOS = MILLISECONDS.toNanos(20);
   private static final int ARRIVALS_NEWS = MOST_ARRIVALS / 4;
 
   /** The two figures overlap, so the greater counts. */
@@ -45,6 +49,7 @@ record Allotment(long withheldNanos, long stolenNanos, int arrivalsPerSecond) {
   boolean isNear(Allotment told, Waits.Tolerance within) {
     return within.allows(withheldNanos, told.withheldNanos, LOSS_NEWS_NANOS)
         && within.allows(stolenNanos, told.stolenNanos, LOSS_NEWS_NANOS)
+        && within.allows(delayNanos, told.delayNanos, DELAY_NEWS_NANOS)
         && within.allows(arrivalsPerSecond, told.arrivalsPerSecond, ARRIVALS_NEWS);
   }
 }

@@ -387,7 +387,6 @@ public final class Health implements Endpoint {
     if (isBeat) {
       processors.measure(nowNanos);
       tempo.noteSpent(processors.spentShare());
-      placement.setShort(processors.isShort());
     }
     if (isBeat || !vitals.isCalm()) judge(nowNanos);
     for (var id : neighbours.ids()) speak(id, isBeat, nowNanos);
@@ -448,6 +447,7 @@ public final class Health implements Endpoint {
     isUnready =
         judge.isKnownBehind(nowNanos)
             && neighbours.canSpareThisReplica(judge.wasStarvedLately(nowNanos));
+    placement.noteDelay(allotment.delayNanos());
     placement.tick(nowNanos);
     boolean hasHeir = neighbours.isAnyWell() || (vitals.isDiskHung() && neighbours.isAnyHeard());
     show(hasHeir ? cause() : Stall.NONE, own);

@@ -86,7 +86,7 @@ record HealthBeat(
     int arrivals = in.hasMore() ? in.below(Integer.MAX_VALUE) : Allotment.MOST_ARRIVALS;
     boolean isDistrusted = in.hasMore() && in.flag();
     long lobbyNanos = readIfTold(in);
-    var allotment = new Allotment(withheldNanos, readIfTold(in), arrivals);
+    var allotment = new Allotment(withheldNanos, readIfTold(in), readIfTold(in), arrivals);
     return new Addressed(
         new HealthBeat(isBusy, state, duties, waits, diskStillNanos, load, allotment, lobbyNanos),
         attention,
@@ -102,7 +102,8 @@ record HealthBeat(
     waits.write(out.number(0));
     out.number(diskStillNanos).number(load.lanesLed).number(load.viewers).choice(attention);
     out.number(allotment.withheldNanos()).number(allotment.arrivalsPerSecond());
-    return out.flag(isDistrusted).number(lobbyNanos).number(allotment.stolenNanos()).toBytes();
+    out.flag(isDistrusted).number(lobbyNanos);
+    return out.number(allotment.stolenNanos()).number(allotment.delayNanos()).toBytes();
   }
 
   /**

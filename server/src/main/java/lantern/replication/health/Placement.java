@@ -36,6 +36,11 @@ public final class Placement {
   private static final int SHORTAGE_BURDEN = 2;
   private static final int MOST_RELUCTANCE = 3;
 
+  // A replica is short of processor time from and until so many times the usual delay.
+  private static final double SHORT_FROM = 1.5;
+  private static final double SHORT_UNTIL = 1.2;
+  private static final long LEAST_USUAL_DELAY_NANOS = MILLISECONDS.toNanos(170);
+
   private final ReplicaId self;
   private final Neighbours neighbours;
   private final Chokes chokes;
@@ -71,11 +76,12 @@ public final class Placement {
    * Whether this replica should take a lane from its fit puller, to even their loads. One that is
    * idle outranks every burdened puller at once, so it is given one lane at a time.
    *
-   * @param isReluctant the puller says so. Two pulls are no burden to one that has time for them.
+   * @param reluctance as the puller states it, which is the only word of its shortage
    */
-  public boolean mayTake(LaneId lane, ReplicaId puller, boolean isReluctant, long nowNanos) {
+  public boolean mayTake(LaneId lane, ReplicaId puller, int reluctance, long nowNanos) {
     if (!goesByBurden.getAsBoolean()) return neighbours.duties(puller) > duties() + 1;
-    if (burden(puller) <= Math.max(burden() + 1, isReluctant ? 0 : 2)) return false;
+    // Two pulls are no burden to one that has time for them.
+    if (Math.max(burden(puller), reluctance + 2) <= Math.max(burden() + 1, 2)) return false;
     if (taking != null && !taking.equals(lane) && nowNanos < takingUntilNanos) return false;
     taking = lane;
     takingUntilNanos = nowNanos + BETWEEN_LANES_NANOS;
@@ -105,6 +111,7 @@ public final class Placement {
     return able.stream()
         .min(
             Comparator.comparing(this::mayBeStarved)
+                .thenComparing(this::isDelayed)
                 .thenComparing(id -> chokes.isPassedOver(id, nowNanos) || !isQuick(id))
                 .thenComparing(id -> goesByBurden.getAsBoolean() && burden(id) > 1));
   }
@@ -154,9 +161,9 @@ public final class Placement {
     lanesPulled = lanes;
   }
 
-  /** Whether it has little processor time to spare. */
-  void setShort(boolean isShort) {
-    this.isShort = isShort;
+  void noteDelay(long delayNanos) {
+    double usualNanos = Math.max(LEAST_USUAL_DELAY_NANOS, neighbours.usual().delayNanos());
+    isShort = delayNanos > usualNanos * (isShort ? SHORT_UNTIL : SHORT_FROM);
   }
 
   void tick(long nowNanos) {
@@ -178,7 +185,7 @@ public final class Placement {
     return lanesPulled + LEAD_BURDEN * lanesLed + (isShort ? SHORTAGE_BURDEN : 0);
   }
 
-  /** A shortage is left out: it rises with the duties, so it would pass them round. */
+  /** Less any shortage. */
   private int burden(ReplicaId neighbour) {
     return neighbours.duties(neighbour) + (LEAD_BURDEN - 1) * neighbours.lanesLed(neighbour);
   }
@@ -188,6 +195,11 @@ public final class Placement {
     var usual = neighbours.usual();
     var given = neighbours.allotment(neighbour);
     return given.excessNanos(usual.mostWithheldNanos() / 2, usual.mostStolenNanos() / 2) > 0;
+  }
+
+  private boolean isDelayed(ReplicaId neighbour) {
+    long usualNanos = neighbours.usual().delayNanos();
+    return goesByBurden.getAsBoolean() && neighbours.allotment(neighbour).delayNanos() > usualNanos;
   }
 
   /** Its work waits no longer than is usual. */

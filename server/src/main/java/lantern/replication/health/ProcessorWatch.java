@@ -27,10 +27,6 @@ final class ProcessorWatch {
   /** About what a viewer's handshake and subscriptions cost. */
   private static final long ARRIVAL_NANOS = MICROSECONDS.toNanos(500);
 
-  // The shares of its processors' time, used or lost, at which a shortage begins and ends.
-  private static final double SHORT_FROM = 0.85;
-  private static final double SHORT_UNTIL = 0.75;
-
   private static final double SECOND_NANOS = SECONDS.toNanos(1);
 
   private final ProcessorUse use;
@@ -41,8 +37,7 @@ final class ProcessorWatch {
   /** Time is stolen in bursts, and a move for each would cost more than it does. */
   private final WaitMeter stolen = new WaitMeter(SECONDS.toNanos(2));
 
-  private final WaitMeter spent = new WaitMeter(SECONDS.toNanos(4));
-  private boolean isShort;
+  private final WaitMeter delay = new WaitMeter(SECONDS.toNanos(10));
   private long tickedAtNanos;
   private long measuredAtNanos;
 
@@ -96,10 +91,10 @@ final class ProcessorWatch {
       long waitedNanos = Math.min(spanNanos, stoppedNanos + behindNanos);
       waiting.note((long) (SECOND_NANOS * waitedNanos / spanNanos), countedNanos);
       used.note((long) (SECOND_NANOS * spentNanos / spanNanos), countedNanos);
-      stolen.note(
-          (long) (SECOND_NANOS * Math.clamp(takenNanos, 0, spanNanos) / spanNanos), spanNanos);
-      spent.note((long) (SECOND_NANOS * spentShare()), spanNanos);
-      isShort = spent.nanos() > SECOND_NANOS * (isShort ? SHORT_UNTIL : SHORT_FROM);
+      double stolenShare = Math.clamp((double) takenNanos / spanNanos, 0, 1);
+      stolen.note((long) (SECOND_NANOS * stolenShare), spanNanos);
+      delay.note(
+          (long) (SECOND_NANOS * ((double) waitedNanos / spanNanos + stolenShare)), countedNanos);
     }
     hasRead = true;
     processNanos += spentNanos;
@@ -114,11 +109,6 @@ final class ProcessorWatch {
     return (used.nanos() / use.processors() + lostNanos()) / SECOND_NANOS;
   }
 
-  /** For some seconds, it has had little of that time to spare. */
-  boolean isShort() {
-    return isShort;
-  }
-
   private long lostNanos() {
     return Math.max(withheld.nanos(), stolen.nanos());
   }
@@ -131,6 +121,6 @@ final class ProcessorWatch {
     long leftNanos = (long) (use.processors() * SECOND_NANOS) - used.nanos();
     boolean isStarved = lostNanos() > Allotment.STARVED_NANOS;
     int arrivals = Math.clamp(leftNanos / ARRIVAL_NANOS, 0, Allotment.MOST_ARRIVALS);
-    return new Allotment(withheld.nanos(), stolen.nanos(), isStarved ? 0 : arrivals);
+    return new Allotment(withheld.nanos(), stolen.nanos(), delay.nanos(), isStarved ? 0 : arrivals);
   }
 }

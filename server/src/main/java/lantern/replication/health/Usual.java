@@ -17,6 +17,7 @@ import lantern.replication.health.HealthBeat.State;
  * @param mostWithheldNanos a host that withholds more is starved, and a quarter of the neighbours
  *     are on far better ones
  * @param mostStolenNanos the same for stolen time
+ * @param delayNanos the median of all who serve
  * @param isAnyStarved some neighbour may be holding up what comes through it
  * @param isStrained most of them wait so long that they have little room for another's work
  */
@@ -24,6 +25,7 @@ record Usual(
     Waits median,
     long mostWithheldNanos,
     long mostStolenNanos,
+    long delayNanos,
     boolean isAnyStarved,
     boolean isStrained) {
   private static final long STRAINED_NANOS = MILLISECONDS.toNanos(10);
@@ -52,6 +54,7 @@ record Usual(
             lagNanos),
         mostLostNanos(serving, it -> it.allotment().withheldNanos()),
         mostLostNanos(serving, it -> it.allotment().stolenNanos()),
+        ranked(serving, it -> it.allotment().delayNanos(), serving.size() / 2),
         serving.stream().anyMatch(it -> it.allotment().isStarved()),
         !peers.isEmpty() && ranked(peers, processor, (peers.size() - 1) / 2) > STRAINED_NANOS);
   }

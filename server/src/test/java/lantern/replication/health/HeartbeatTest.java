@@ -13,7 +13,7 @@ class HeartbeatTest {
 
   @Test
   void itComesBackWhole() {
-    var beat = beat(new HealthBeat.Load(2, 9000), new Allotment(11, 14, 12), 13);
+    var beat = beat(new HealthBeat.Load(2, 9000), new Allotment(11, 14, 15, 12), 13);
     assertEquals(
         new HealthBeat.Addressed(beat, Attention.RESTING, true),
         HealthBeat.read(new WireReader(beat.encode(Attention.RESTING, true))));
@@ -37,7 +37,7 @@ class HeartbeatTest {
     out.number(8).number(2).number(9000).choice(Attention.WATCHING);
     out.number(11).number(12).flag(false).number(13);
     assertEquals(
-        beat(new HealthBeat.Load(2, 9000), new Allotment(11, Waits.UNKNOWN, 12), 13),
+        beat(new HealthBeat.Load(2, 9000), new Allotment(11, Waits.UNKNOWN, Waits.UNKNOWN, 12), 13),
         HealthBeat.read(new WireReader(out.toBytes())).beat());
   }
 

@@ -55,7 +55,7 @@ class HostJudgeTest {
     Collections.fill(neighbours, beat(waits(2), lost(0, 300)));
     assertEquals(Stall.NONE, verdict(own));
 
-    Collections.fill(neighbours, beat(waits(2), new Allotment(0, Waits.UNKNOWN, 0)));
+    Collections.fill(neighbours, beat(waits(2), new Allotment(0, Waits.UNKNOWN, 0, 0)));
     assertEquals(Stall.NONE, verdict(own));
   }
 
@@ -165,7 +165,7 @@ class HostJudgeTest {
 
   private static Allotment lost(long withheldMillis, long stolenMillis) {
     return new Allotment(
-        MILLISECONDS.toNanos(withheldMillis), MILLISECONDS.toNanos(stolenMillis), 0);
+        MILLISECONDS.toNanos(withheldMillis), MILLISECONDS.toNanos(stolenMillis), 0, 0);
   }
 
   private static HealthBeat beat(Waits waits, Allotment allotment) {

@@ -1,10 +1,12 @@
 package lantern.replication.health;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import lantern.base.cluster.LaneId;
@@ -29,9 +31,29 @@ final class PlacementTest {
     var placement = new Placement(SELF, neighbours, new Chokes(1, 0), () -> true, 0);
     var home = new Region("oregon");
 
-    assertTrue(placement.mayTake(new LaneId(home, 0), leader, true, 0));
-    assertFalse(placement.mayTake(new LaneId(home, 4), leader, true, 0));
-    assertTrue(placement.mayTake(new LaneId(home, 4), leader, true, SECONDS.toNanos(1)));
+    assertTrue(placement.mayTake(new LaneId(home, 0), leader, 3, 0));
+    assertFalse(placement.mayTake(new LaneId(home, 4), leader, 3, 0));
+    assertTrue(placement.mayTake(new LaneId(home, 4), leader, 3, SECONDS.toNanos(1)));
+  }
+
+  /** The figures are those of real replicas, in ms of each second. */
+  @Test
+  void aShortageGoesByTheNeighboursAndEndsWellBelowWhereItBegan() {
+    var neighbours = new Neighbours(SELF, List.of(IDLE));
+    var given = new Allotment(0, 0, MILLISECONDS.toNanos(260), 0);
+    var load = new HealthBeat.Load(0, 0);
+    neighbours.said(
+        IDLE, new HealthBeat(false, State.WELL, 0, Waits.NONE, 0, load, given, 0), false);
+    neighbours.setHeard(IDLE, true);
+    var placement = new Placement(SELF, neighbours, new Chokes(1, 0), () -> true, 0);
+
+    var reluctances = new ArrayList<Integer>();
+    for (int millis : List.of(350, 470, 350, 300)) {
+      placement.noteDelay(MILLISECONDS.toNanos(millis));
+      reluctances.add(placement.reluctance(false));
+    }
+
+    assertEquals(List.of(0, 1, 1, 0), reluctances);
   }
 
   @Test

@@ -2,8 +2,6 @@ package lantern.replication.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 
@@ -77,19 +75,6 @@ class ProcessorWatchTest implements ProcessorUse {
     play(0, 1.4, 0.3, 0.4);
     assertEquals(0.35, watch.allotment().lostNanos() / 1e9, 0.01);
     assertShares(0, 0);
-  }
-
-  @Test
-  void aShortageEndsOnlyWellBelowWhereItBegan() {
-    stolen = 0.2;
-    play(0, 1.2, 0.3, 0);
-    assertFalse(watch.isShort());
-    play(0, 1.5, 0.3, 0);
-    assertTrue(watch.isShort());
-    play(0, 1.2, 0.3, 0);
-    assertTrue(watch.isShort());
-    play(0, 1, 0.3, 0);
-    assertFalse(watch.isShort());
   }
 
   private void play(long lateMillis, double cores, double coreThread, double queued) {

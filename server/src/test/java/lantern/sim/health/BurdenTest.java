@@ -7,6 +7,8 @@ import static lantern.sim.Feeds.OREGON;
 import static lantern.sim.Feeds.VIRGINIA;
 import static lantern.sim.health.HealthTest.duties;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.function.Predicate;
@@ -67,18 +69,23 @@ class BurdenTest {
   }
 
   @Test
-  void norDoesOneThatIsShortOfProcessorTimeThoughItKeepsItsOwn() {
-    var lane = laneWhoseNextInLine(it -> pulls(it).size() == 1);
-    var busy = nextInLine(lane);
-    var own = pulls(busy);
-    SlowHost.occupy(busy, 0.95);
-    feeds.run(12);
-
-    puller(lane).kill();
-
-    world.time.run(ofSeconds(3).toNanos(), () -> !own.equals(pulls(busy)));
-    assertEquals(own, pulls(busy));
+  void oneThatIsShortOfProcessorTimeGivesUpItsPull() {
+    var busy = region.stream().filter(it -> pulls(it).size() == 1).findFirst().orElseThrow();
+    SlowHost.crowd(busy);
+    feeds.run(9);
+    assertEquals(List.of(), pulls(busy));
+    assertFalse(busy.process.replica.isSick());
     assertNoLeaderPulls();
+  }
+
+  @Test
+  void whenAllAreAsShortNothingMoves() {
+    var before = region.stream().map(BurdenTest::pulls).toList();
+
+    region.forEach(SlowHost::crowd);
+    feeds.run(15);
+
+    assertEquals(before, region.stream().map(BurdenTest::pulls).toList());
   }
 
   @Test
@@ -92,12 +99,13 @@ class BurdenTest {
     var heir = puller(lane);
     world.runUntil("it is well", () -> !first.process.replica.isSick());
 
-    feeds.run(5);
+    feeds.run(15);
     assertEquals(2, pulls(heir).size());
 
-    SlowHost.occupy(heir, 1);
+    SlowHost.crowd(heir);
     feeds.run(12);
-    assertEquals(List.of(1, 1), List.of(pulls(first).size(), pulls(heir).size()));
+    assertEquals(List.of(), pulls(heir));
+    assertTrue(pulls(first).contains(lane));
   }
 
   /** Its column has one leader, and each of the others pulls one lane. */

@@ -133,16 +133,12 @@ public final class Succession {
   /** A good puller, whose copy is not surplus, yields another home's lane only to even the load. */
   private boolean mayKeep(Peer other, long nowNanos) {
     var rank = other.rank();
-    boolean isReluctant = turns.place(rank.turn()) < rank.turn();
+    var placement = context.neighbourhood().health().placement();
     return !lane.home().equals(context.region())
         && rank.fitness() == Fitness.FIT
         && rank.hearsMajority()
         && rank.turn() < context.topology().replicas(context.region()).size()
-        && !context
-            .neighbourhood()
-            .health()
-            .placement()
-            .mayTake(lane, other.id(), isReluctant, nowNanos);
+        && !placement.mayTake(lane, other.id(), turns.reluctance(rank.turn()), nowNanos);
   }
 
   /**
