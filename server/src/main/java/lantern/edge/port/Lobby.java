@@ -60,6 +60,10 @@ final class Lobby<T> {
   private final Predicate<T> trySendAway;
   private OptionalLong elsewhereNanos = OptionalLong.empty();
   private int startsAtATime;
+
+  /** Its live events wait, while most other replicas start a socket at once. */
+  private boolean isFullerThanMost;
+
   private long startedNanos;
   private long paceSinceNanos;
   private long started;
@@ -100,6 +104,7 @@ final class Lobby<T> {
   void giveWay(long liveWaitNanos) {
     long halvings = Math.min(2, liveWaitNanos / LIVE_WAIT_STEP_NANOS);
     startsAtATime = Math.max(1, mostAtATime >> halvings);
+    isFullerThanMost = halvings > 0 && elsewhereNanos.orElse(REDIAL_NANOS) < REDIAL_NANOS;
   }
 
   /**
@@ -116,9 +121,10 @@ final class Lobby<T> {
    * @param isBehind sockets that have been started are waiting to be read, or long to be written
    */
   void work(boolean isBehind, long nowNanos) {
-    if (isBehind && nowNanos - startedNanos < LONGEST_GAP_NANOS) return;
+    if ((isBehind || isFullerThanMost) && nowNanos - startedNanos < LONGEST_GAP_NANOS) return;
     startedNanos = nowNanos;
     int turns = isBehind ? mostAtATime : startsAtATime;
+    if (isFullerThanMost) turns = Math.max(1, mostAtATime / 2);
     for (int turn = 0; turn < turns && !isEmpty(); ) {
       var line = spared.isEmpty() ? viewers : spared;
       boolean isViewersTurn = others.isEmpty() || (started % 2 == 1 && !line.isEmpty());

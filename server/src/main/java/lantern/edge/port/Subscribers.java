@@ -83,13 +83,11 @@ final class Subscribers {
   /**
    * Sends away this shard's part of those who were to go since the last call. If fenced, it sends
    * all.
-   *
-   * @param lineNanos how long its viewers wait for a turn, or 0 while new ones are still sent here
    */
-  void dismissSome(long lineNanos, long nowNanos) {
+  void dismissSome(long nowNanos) {
     if (admission.isFenced.getAsBoolean())
       dismiss(members.stream(), members.size(), ClientAdmission.Reason.NOT_READY);
-    var asked = admission.dismissals.get().withLine(lineNanos, (long) members.size() * shards);
+    var asked = admission.dismissals.get();
     // A starved shard ticks late, and has most need to send viewers away.
     double seconds = Math.min(1, (nowNanos - askedAtNanos) / 1e9);
     askedAtNanos = nowNanos;

@@ -1,12 +1,9 @@
 package lantern.replication.health;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.OptionalLong;
 import lantern.base.admission.Dismissals;
-import lantern.base.admission.Dismissals.LineLimit;
-import lantern.base.meter.Streak;
 
 /**
  * The one rule by which a replica sends viewers to its neighbours: as many as would be served
@@ -22,13 +19,6 @@ final class Shedding {
    */
   private static final long BORNE_NANOS = SECONDS.toNanos(1);
 
-  /** Noise often moves on within this time, and viewers who left would have moved in vain. */
-  private static final long PASSING_NANOS = SECONDS.toNanos(10);
-
-  // How long viewers may wait in the port's line, in that time and after it.
-  private static final long PASSING_LINE_NANOS = MILLISECONDS.toNanos(1300);
-  private static final long LASTING_LINE_NANOS = MILLISECONDS.toNanos(400);
-
   /** Few enough for one neighbour to take, since no more may have room on their disks. */
   private static final int OVERTAKEN_PER_SECOND = 500;
 
@@ -43,7 +33,6 @@ final class Shedding {
   record Trouble(long lateNanos, boolean isOvertaken, boolean isSlow) {}
 
   private final Evening evening = new Evening();
-  private final Streak slow = new Streak();
   private long eveningPerSecond;
   private long evenAtNanos;
 
@@ -75,20 +64,6 @@ final class Shedding {
     long forTrouble = Math.max(forLag, trouble.isOvertaken ? OVERTAKEN_PER_SECOND : 0);
     long wanted = forTrouble > 0 ? forTrouble : eveningPerSecond;
     long budget = Math.max(FEW_PER_SECOND, arrivalsPerSecond);
-    slow.note(trouble.isSlow, nowNanos);
-    return new Dismissals(
-        (int) Math.min(wanted, budget),
-        forTrouble == 0,
-        trouble.isSlow,
-        lineLimit((int) budget, nowNanos));
-  }
-
-  /**
-   * Fewer viewers shorten the port's line however late the neighbours are, so no lag excuses it.
-   */
-  private LineLimit lineLimit(int budget, long nowNanos) {
-    if (!slow.holds()) return LineLimit.NONE;
-    boolean hasLasted = slow.hasLasted(PASSING_NANOS, nowNanos);
-    return new LineLimit(hasLasted ? LASTING_LINE_NANOS : PASSING_LINE_NANOS, budget);
+    return new Dismissals((int) Math.min(wanted, budget), forTrouble == 0, trouble.isSlow);
   }
 }

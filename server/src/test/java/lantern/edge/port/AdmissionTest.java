@@ -16,7 +16,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.base.access.Grant;
 import lantern.base.admission.Dismissals;
-import lantern.base.admission.Dismissals.LineLimit;
 import lantern.base.config.HeapPlan;
 import lantern.base.topic.Topic;
 import lantern.edge.port.limits.PortLimits;
@@ -288,8 +287,7 @@ class AdmissionTest {
   void aReplicaThatIsBehindSendsViewersAwayForAsLongAsItAsks() throws Exception {
     try (var port = new Port()) {
       var isBehind = new AtomicBoolean(true);
-      port.gateway.dismissAsAsked(
-          () -> new Dismissals(isBehind.get() ? 100 : 0, false, false, LineLimit.NONE));
+      port.gateway.dismissAsAsked(() -> new Dismissals(isBehind.get() ? 100 : 0, false, false));
       port.webSocket().expectClose(1013);
 
       isBehind.set(false);
@@ -306,7 +304,7 @@ class AdmissionTest {
       old.post(EVENT).expect(200, "'seq':1");
       Thread.sleep(1100);
 
-      port.gateway.dismissAsAsked(() -> new Dismissals(0, false, true, LineLimit.NONE));
+      port.gateway.dismissAsAsked(() -> new Dismissals(0, false, true));
 
       assertEquals("", old.post(EVENT).expect(200, "'seq':2").rest());
     }

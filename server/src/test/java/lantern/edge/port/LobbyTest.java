@@ -140,6 +140,25 @@ class LobbyTest {
     assertEquals(4, started.size());
   }
 
+  @Test
+  void aPortWhoseEventsWaitLeavesNewcomersToReplicasWithRoom() {
+    lobby.compareWith(OptionalLong.of(0));
+    lobby.giveWay(MILLISECONDS.toNanos(200));
+    arrive("viewer", 200);
+    work(1000, false);
+    assertEquals(10, started.size());
+    assertTrue(sentAway.size() > 150, sentAway.size() + " were sent away");
+  }
+
+  @Test
+  void itKeepsItsPaceWhenTheOthersAreFullToo() {
+    lobby.compareWith(OptionalLong.of(MILLISECONDS.toNanos(2000)));
+    lobby.giveWay(MILLISECONDS.toNanos(200));
+    arrive("viewer", 200);
+    work(200, false);
+    assertEquals(200, started.size());
+  }
+
   private void arrive(String kind, int count) {
     for (int i = 0; i < count; i++) lobby.add(kind + i, kind.equals("viewer"), nowNanos);
   }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import lantern.KnownBug;
 import lantern.base.admission.Dismissals;
-import lantern.base.admission.Dismissals.LineLimit;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,7 +142,7 @@ class ReusedConnectionTest {
         proxy.expectFrame("'type':'subscribed'");
       }
 
-      port.gateway.dismissAsAsked(() -> new Dismissals(VIEWERS / 2, true, false, LineLimit.NONE));
+      port.gateway.dismissAsAsked(() -> new Dismissals(VIEWERS / 2, true, false));
 
       for (int i = 0; i < PATIENCE_SECONDS && port.gateway.viewers() == VIEWERS; i++) {
         Thread.sleep(1000);

@@ -90,10 +90,6 @@ final class PaidShard {
         PortRules.WRITE_NANOS * scale);
     lobby.compareWith(port.process.replica.lobbyNanosElsewhere());
     var asked = port.process.replica.dismissals();
-    if (!port.process.isReady()) {
-      long viewers = (long) members.size() * port.shards.size() * scale;
-      asked = asked.withLine(delivery.liveWaitNanos(), viewers);
-    }
     double seconds = Math.min(1, (processor.time.nowNanos() - askedAtNanos) / 1e9);
     askedAtNanos = processor.time.nowNanos();
     owedDismissals += asked.viewersPerSecond() * seconds / port.shards.size() / scale;
