@@ -202,7 +202,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A flow that the first overflow shuts out](a-flow-that-is-shut-out.md)
 - [A host is judged by the time that it withholds](a-host-is-judged-by-what-it-withholds.md)
 - [A late port does more, and not less](a-late-port.md)
-- [Statuses go behind events, and a long line sends viewers away](statuses-behind-events.md)
+- [Statuses go behind events, and a full port takes few newcomers](statuses-behind-events.md)
 - [Batches in flight](batches-in-flight.md)
 - [Compiling sooner](compiling-sooner.md)
 - [Copies that feed themselves](copies-that-feed-themselves.md)

@@ -1,4 +1,4 @@
-# Statuses go behind events, and a long line sends viewers away
+# Statuses go behind events, and a full port takes few newcomers
 
 ## The problem
 
@@ -13,7 +13,7 @@ Traces of 63f87256 on 40 real hosts put 63% of the slowest 1% in the port's line
 |---|---|
 | Good news shares a write | A thread gives it 160 writes a second. Other viewers get it with their next write, or in place of the next repeat |
 | `StatusLine` | A viewer with only a status or a seal waits behind events, and leaves at a pace that would take the whole thread in 400 ms |
-| Shedding by the line | An unready port sends away a tenth of its viewers a second for each 500 ms by which its line is over 1.3 s. After 10 s of being slow, that limit is 400 ms |
+| A full port takes few newcomers | While its events wait 150 ms and most other replicas start sockets at once, a thread starts 20 TLS sockets a second. The lobby turns the rest away unread |
 
 ## Statuses, on one machine
 
@@ -28,9 +28,23 @@ Traces of 63f87256 on 40 real hosts put 63% of the slowest 1% in the port's line
 
 With the process stopped for 55% of the time, neither change could be told from the noise: p99 was 4.6, 5.2 and 2.5 s with both, and 5.1, 3.1 and 3.0 without. In a line of seconds nearly every viewer has an event, so statuses share writes anyway.
 
-## Shedding, in the simulator
+## Statuses, on real hosts
 
-One seed of each scene, with 176,000 viewers. Its usual lag is low, so the old rule works there as it did not on real hosts.
+The first trial on 40 hosts switched each change every 12 s. Those hosts were quiet, and sent under 600 statuses a second, so no hop's time moved. These are the few seconds in which a replica told over 2,000 viewers bad news.
+
+| Mean of a replica's seconds | Seconds | Bad news | Writes with only a status | Packets that the tunnel dropped | Longest line, ms: mean, median |
+|---|---|---|---|---|---|
+| No such news | 6,941 | 4 | 242 | Under 1 | 30, 22 |
+| Without `StatusLine` | 67 | 8,636 | 7,112 | 118 | 181, 119 |
+| With it | 32 | 6,185 | 3,220 | Under 1 | 202, 67 |
+
+So a burst of statuses does overflow the tunnel, and each packet that is lost costs TCP's 200 ms. The seconds come from few episodes, and in most of them nothing was dropped. Whether that explains all of "socket to viewer" is not known: in this run its tail was at a load host with two cores stolen.
+
+## Shedding by the line: built, and taken back
+
+An unready port sent away a tenth of its viewers a second for each 500 ms by which its line was over 1.3 s. After 10 s of being slow, that limit was 400 ms. [The patch](statuses-behind-events-shedding.patch) is kept.
+
+It won in the simulator. This is one seed of each scene, with 176,000 viewers. Its usual lag is low, so the old rule works there as it did not on real hosts.
 
 | The line that is borne | `quarter`: worst 5 s, s | Its last 10 s | Sent away | `wander`: worst 5 s | Sent away |
 |---|---|---|---|---|---|
@@ -41,8 +55,16 @@ One seed of each scene, with 176,000 viewers. Its usual lag is low, so the old r
 
 The last row also had other changes of that hour. Well hosts were no later in any row, and nothing was refused. The shorter limits gain little where the noise moves on, and move up to 15 times the viewers.
 
+It lost on real hosts, in one run with no control. For 9 s after ten hosts starved, the old rule sent away about 1,500 viewers a second. At the tenth second the new rule began, and the total rose to 4,000.
+
+- **The closes fed the line.** One starved port was making 10,800 writes a second, and was level. While it shed, it made 3,600 with the same processor time. The old rule then took over, and left it 730 viewers. Three such hosts had their worst delays just then. The simulator prices a close far too low to show this.
+- **The handshakes filled two well hosts,** which had two thirds of the well hosts' tail. Both had slow processors, and were the emptiest, so the balancer preferred them. One of them led a lane. It took about 100 viewers a second, and by estimate those were half of its port's time. The lobby already started fewer sockets between turns, but never fewer than one for 128 turns. That is why it now goes by the clock when others have room.
+
+Both hosts' lines had begun to grow before that second wave, so shedding was not the only cause.
+
 ## Wrong guesses
 
+- **A starved port is best emptied sooner.** It cannot afford the closes, and its neighbours pay for the handshakes.
 - **A late port wastes work.** In a profile of one, `send` was 41% of the port's threads, sealing 12%, and reading sockets 14%. Statuses and reviews together were 6%. It already writes once for all that a viewer is owed, and encodes each status's opening once. Only fewer viewers shorten its line.
 - **The port is why viewers are level 5 s after the lanes.** In the heal with no pace, copies waited 4 s at p99 to be sent to keepers. The port's line was 0.4 s, and its wait for a review 0.7.
 
@@ -56,4 +78,4 @@ The last row also had other changes of that hour. Well hosts were no later in an
 
 ## What it costs
 
-Among thousands of viewers, bad news may come 400 ms later, a repeat 80 ms later, and good news up to 2 s later. Up to 32 viewers of a thread wait for nothing. A host that stays starved loses more viewers, and each of those reconnects.
+Among thousands of viewers, bad news may come 400 ms later, a repeat 80 ms later, and good news up to 2 s later. Up to 32 viewers of a thread wait for nothing. A viewer who dials a full replica may wait 3 s there, or dial again. A starved host still keeps its viewers until they lag 1 s over the limit.
