@@ -42,6 +42,7 @@ import lantern.replication.relay.message.WanCodec;
 import lantern.replication.relay.state.BacklogPace;
 import lantern.replication.relay.state.HomeLanes;
 import lantern.replication.relay.state.LinkScheduler;
+import lantern.replication.relay.state.LocalLane;
 import lantern.replication.relay.state.Neighbourhood;
 import lantern.replication.relay.state.PullWindow;
 import lantern.replication.relay.state.RelayContext;
@@ -368,6 +369,16 @@ public final class Relay implements Endpoint, Wan.Listener {
     return feeds;
   }
 
+  private Set<Region> homesCatchingUp(long nowNanos) {
+    var homes = new HashSet<Region>();
+    for (var lane : lanes) {
+      var copy = lane.localLane();
+      if (lane.isKept() && copy.hasBacklog(nowNanos) && LocalLane.isFed(copy.unfedNanos(nowNanos)))
+        homes.add(copy.id().home());
+    }
+    return homes;
+  }
+
   private void tick(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     if (nowNanos - tickAtNanos > PAUSE_NANOS) {
@@ -376,6 +387,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     tickAtNanos = nowNanos + RelayTiming.TICK_NANOS;
     isDutyMoving = false;
     neighbourhood.tick(nowNanos);
+    context.wan().setCatchingUp(homesCatchingUp(nowNanos));
     context.pace().setWaitingShare(neighbourhood.health().waitingShare());
     if (neighbourhood.hasLostAt(nowNanos)) for (var lane : lanes) lane.children().announce();
     for (var lane : lanes) lane.tick(isFenced, nowNanos);

@@ -66,6 +66,7 @@ public final class Wan {
   private final Egress egress;
   private Set<Region> crowded = Set.of();
   private Set<Region> fitting = Set.of();
+  private Set<Region> catchingUp = Set.of();
   private boolean isAnyEgressTight;
   private long slackNanos;
   private long tickAtNanos;
@@ -162,6 +163,11 @@ public final class Wan {
     fitting = regions;
   }
 
+  /** From now on, these regions are sending this one a backlog of their own lanes. */
+  public void setCatchingUp(Set<Region> homes) {
+    catchingUp = homes;
+  }
+
   /** Says whether the plan knows a limit to some region's egress. The others may be alike. */
   public void setAnyEgressTight(boolean isTight) {
     isAnyEgressTight = isTight;
@@ -178,6 +184,10 @@ public final class Wan {
 
   boolean isCrowded(Region region) {
     return crowded.contains(region);
+  }
+
+  boolean isCatchingUp(Region home) {
+    return catchingUp.contains(home);
   }
 
   long slackNanos() {

@@ -230,8 +230,15 @@ final class GapRequests {
     return (long) Math.max(MIN_SHARE * rate, rate - (double) source.stripesRate());
   }
 
+  /**
+   * A region that has a backlog of its own to send has no room for this one. Swapping shares would
+   * only bring both out of order, and nothing behind a hole can be stored.
+   */
   private List<RemoteSource> helpers(@Nullable RemoteSource parent, long nowNanos) {
-    return sources.helpers(parent, localLane.mark().epoch(), nowNanos);
+    var helpers = sources.helpers(parent, localLane.mark().epoch(), nowNanos);
+    if (parent != null && localLane.hasBacklog(nowNanos) && willServe(parent, nowNanos))
+      helpers.removeIf(it -> !it.region().equals(parent.region()) && it.link().carriesOwnBacklog());
+    return helpers;
   }
 
   /** A parent with no room would send a hole only in place of what follows it. */
