@@ -59,7 +59,7 @@ The rows under "Scale" show only on many machines. The test of each is the workl
 | `new-columns-look-lost` | What `lantern status` says | The alert, and the refused move of a home of eight |
 | `frozen-forwarder-delays-followers` | A publish takes 0.57 s | A cut between a forwarder and a follower |
 | `overview-with-no-generation-stays-live` | A lost edit stays on the page | The stuck rows beside a relay of 0.8.0 |
-| `unfenced-home-serves-on` | A cluster of one region | Machines of 0.7.0, and a restore at the same addresses with no raised life |
+| `unfenced-home-serves-on` | A cluster of one region | Machines of 0.7.0 |
 | `stray-folder-bars-a-region` | A drill's folder | Empty folders under a pending list, and an erased copy of a new region |
 
 Other rows that join several cases may have a test of only one.

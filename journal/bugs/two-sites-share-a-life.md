@@ -16,10 +16,10 @@ A fence's link also outlived its address. A region went on taking the former mac
 
 **Cost.** A second site that works stops if the only region in reach lists the first, and hears it or has its log. It loses nothing, and goes on when that region gets the file.
 
-**Not covered,** by reading. Two sites that share their addresses too both count as listed. Release 0.8.0 told them apart by dialling back, so this is still worse than it was. The root alone would tell them apart, with no test of addresses. That was not built: an old home's lanes can have several roots, and a replica states that of its first lane with entries. A listed machine that is catching up could then stop its sound home. Each lane's root would have to be stated.
+**Still open,** as `two-sites-share-their-names`. Two sites that share their addresses too both count as listed. Release 0.8.0 told them apart by dialling back, so this is still worse than it was. The root alone would tell them apart, with no test of addresses. That was not built: an old home's lanes can have several roots, and a replica states that of its first lane with entries. A listed machine that is catching up could then stop its sound home. Each lane's root would have to be stated.
 
 A region that keeps no copy of the home stops the first site only while the second works.
 
 **A wrong guess.** The new rules stopped the machines in three mutants' scenarios before the mutated rule mattered, so those mutants survived. They now have scenarios in which nothing else stops the machines.
 
-**Tests.** `SharedLifeTest`.
+**Tests.** `SharedLifeTest`. Its `evenIfBothHaveTheSameNames` is marked.

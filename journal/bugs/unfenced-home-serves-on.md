@@ -8,7 +8,7 @@
 
 **Fixed** where the new machines have other addresses. They are [a second site](two-sites-share-a-life.md), so the former ones stop once a region hears the restored home at work. Release 0.8.0 did not stop them. `SharedLifeTest.aRestoreOntoNewMachinesStopsTheFormerOnes` shows it.
 
-They still serve until the restored home works, and if their names were pointed at the new machines. A reader, which is a model, proposed that a marked folder should refuse an unraised number. That would close both, and was not built:
+They still serve until the restored home works, and if the new machines have their names, which is `two-sites-share-their-names`. A reader, which is a model, proposed that a marked folder should refuse an unraised number. That would close both, and was not built:
 
 - One marked replica beside a working majority must not need a new life, so the rule could only bar a home's recovery. The unmarked copies that recover today would pass it.
 - A marked folder cannot tell new machines from its own. Every restore in place, and every cure for a rollback, would wait for a new file in two regions. Release 0.8.0 needs neither.

@@ -101,7 +101,7 @@ public final class Wires {
 
       @Override
       public List<String> addressesOf(ReplicaId peer) {
-        return List.of("machine " + from.host.find(peer).number);
+        return List.of(from.host.find(peer).address);
       }
     };
   }

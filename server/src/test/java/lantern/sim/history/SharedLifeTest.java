@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import lantern.KnownBug;
 import lantern.sim.Machine;
 import lantern.sim.Replacement;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,18 @@ class SharedLifeTest extends LostHome {
     assertFencedInTime(first.machines);
     world.in(home).forEach(Machine::start);
     assertEquals(after(before), store(far.getFirst()));
+  }
+
+  @Test
+  @KnownBug("two-sites-share-their-names")
+  void evenIfBothHaveTheSameNames() {
+    var first = giveUpAConfirmedSite();
+    for (int i = 0; i < first.machines.size(); i++)
+      first.machines.get(i).address = world.in(home).get(i).address;
+
+    first.mend.run();
+
+    assertFencedInTime(first.machines);
   }
 
   /** It is confirmed, and forms out of reach. The region restarts, and confirms the next. */
