@@ -72,9 +72,11 @@ test('idle boards are claimed with no event, and one that a stranger wrote to is
   await addUnowned(t, [...idle, topic]);
   const lantern = rig.connect(t, 'sydney');
   const page = rig.follow(lantern, topic, () => rig.fetchBoard(topic));
-  await until('it has loaded', () => page.loads > 0);
+  await until('it has caught up', () => page.state === 'live' || page.state === 'lagging');
+  const { loads } = page;
   await stranger().publish(topic, FOREIGN);
-  await until('it shows the event', () => 'foreign' in { ...page.cards });
+  await until('it loads again, in place of showing the event', () => page.loads > loads);
+  deepEqual(page.cards, {});
 
   await claimed(rig.startRelay(t));
 
