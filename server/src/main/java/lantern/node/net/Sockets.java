@@ -1,7 +1,6 @@
 package lantern.node.net;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -13,7 +12,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketOption;
@@ -28,12 +26,6 @@ public final class Sockets {
   private static final int LONG_LINK_BUFFER_BYTES = 16 << 20;
 
   private static final int UNSENT_MAX_BYTES = 256 << 10;
-
-  private static final ChannelOption<Integer> TCP_RTO_MIN_US =
-      new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
-
-  /** Just over the 40 ms for which Linux delays an acknowledgement. Its own choice is 200 ms. */
-  private static final int NEAR_RESEND_MICROS = 50_000;
 
   private static final OptionalInt LONG_LINK_RECEIVE_BUFFER =
       ifLargerThanTuned(StandardSocketOptions.SO_RCVBUF, "tcp_rmem");
@@ -72,16 +64,6 @@ public final class Sockets {
   static void tune(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     limitUnsent(channel, UNSENT_MAX_BYTES);
-  }
-
-  /** Lets a short link send a lost packet again sooner. */
-  static void resendSoon(Channel channel) {
-    if (!(channel instanceof EpollSocketChannel) || !channel.isOpen()) return;
-    try {
-      channel.config().setOption(TCP_RTO_MIN_US, NEAR_RESEND_MICROS);
-    } catch (ChannelException _) {
-      // Linux before 6.15 lacks the option.
-    }
   }
 
   /** Keeps a backlog out of the kernel, where the cores can neither see it nor reroute it. */

@@ -5,10 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,26 +27,17 @@ class NearLinksTest {
 
   @BeforeEach
   void needsLinux() {
-    assumeTrue(Epoll.isAvailable(), "only Linux has these options");
+    assumeTrue(Epoll.isAvailable(), "only Linux has the option");
   }
 
   @Test
-  void onlyLinksInsideARegionResendSoon() {
-    int far = onLink(SELF, FAR, NearLinksTest::leastResendMillis);
-
-    assumeTrue(far > 0, "Linux has the option from 6.15 on");
-    assertEquals(200, far);
-    assertEquals(50, onLink(SELF, NEIGHBOUR, NearLinksTest::leastResendMillis));
-    assertEquals(50, onLink(SELF, GATEWAY, NearLinksTest::leastResendMillis));
-    assertEquals(50, onLink(GATEWAY, SELF, NearLinksTest::leastResendMillis));
-  }
-
-  @Test
-  void onlyThoseUseBbr() {
+  void onlyLinksInsideARegionUseBbr() {
     assumeTrue(onLink(SELF, FAR, CongestionControl.BBR::tryOn), "this user may not use BBR");
     assumeTrue(onLink(SELF, FAR, CongestionControl.CUBIC::tryOn), "or CUBIC");
 
     assertEquals("bbr", onLink(SELF, NEIGHBOUR, NearLinksTest::congestionControl));
+    assertEquals("bbr", onLink(SELF, GATEWAY, NearLinksTest::congestionControl));
+    assertEquals("bbr", onLink(GATEWAY, SELF, NearLinksTest::congestionControl));
     assertNotEquals("bbr", onLink(SELF, FAR, NearLinksTest::congestionControl));
   }
 
@@ -63,16 +52,6 @@ class NearLinksTest {
       return read.apply(socket);
     } finally {
       socket.unsafe().closeForcibly();
-    }
-  }
-
-  /** The kernel rounds it up to its ticks, which last 10 ms at most. */
-  private static int leastResendMillis(EpollSocketChannel socket) {
-    try {
-      var option = new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45);
-      return socket.config().getOption(option) / 10_000 * 10;
-    } catch (ChannelException _) {
-      return 0;
     }
   }
 
