@@ -207,6 +207,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Compiling sooner](compiling-sooner.md)
 - [Copies that feed themselves](copies-that-feed-themselves.md)
 - [Feeds](feeds.md)
+- [Going round a late copy](going-round-a-late-copy.md)
 - [Moving a project with no lost edit](forwarding-a-project.md)
 - [A heavy lane goes through a tree](heavy-lanes-go-through-a-tree.md)
 - [Lanes in teams](lanes-in-teams.md)
