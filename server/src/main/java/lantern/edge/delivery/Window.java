@@ -4,7 +4,8 @@ import java.util.function.LongSupplier;
 
 /**
  * How much of large events may have begun and not yet left the host. A full network may lose
- * nothing until hundreds of transfers share it, so this does not wait for losses.
+ * nothing until hundreds of transfers share it, so this does not wait for losses. Safe on any
+ * thread.
  */
 final class Window {
   /** So much starts at once, since it is over before it can silence anyone. */
@@ -34,22 +35,22 @@ final class Window {
     this.countedNanos = nowNanos;
   }
 
-  boolean isEmpty() {
+  synchronized boolean isEmpty() {
     return underWayBytes == 0;
   }
 
-  boolean tryBegin(int bytes) {
+  synchronized boolean tryBegin(int bytes) {
     boolean hasRoom = isEmpty() || underWayBytes + bytes <= maxBytes;
     if (hasRoom) underWayBytes += bytes;
     return hasRoom;
   }
 
-  void cancel(long bytes) {
+  synchronized void cancel(long bytes) {
     underWayBytes -= Math.min(underWayBytes, bytes);
   }
 
   /** Peers may have a network of their own, so they count only behind a proxy on this host. */
-  void look(Acks peers, Acks viewers, long nowNanos) {
+  synchronized void look(Acks peers, Acks viewers, long nowNanos) {
     boolean hasRoom = viewers.connections() > 0 ? !viewers.showAQueue() : peers.prompt() > 0;
     long left = hasRoom || isEmpty() ? Long.MAX_VALUE : leftBytes.getAsLong();
     if (left == Long.MAX_VALUE) {

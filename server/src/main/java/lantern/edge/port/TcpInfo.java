@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
-import io.netty.util.AttributeKey;
 import java.lang.ref.WeakReference;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -39,7 +38,6 @@ final class TcpInfo implements Supplier<Acks> {
 
   private static final RawUnixChannelOption INFO =
       new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, BYTES);
-  private static final AttributeKey<TcpInfo> KEPT = AttributeKey.valueOf("tcp-info");
 
   /** A round trip that is longer than the connection's quickest by more has met a queue. */
   private static final int QUEUE_MILLIS = 8;
@@ -54,13 +52,6 @@ final class TcpInfo implements Supplier<Acks> {
 
   TcpInfo(Channel channel) {
     this.channel = new WeakReference<>(channel);
-  }
-
-  /** The same reader at each call. */
-  static TcpInfo keptWith(Channel channel) {
-    var kept = channel.attr(KEPT);
-    if (kept.get() == null) kept.set(new TcpInfo(channel));
-    return kept.get();
   }
 
   @Override
