@@ -33,3 +33,5 @@
 **Cost.** While a region has no majority, every home keeps its events for up to `max_hold` longer, as if that region were cut off. A region of two has none while either replica is down.
 
 **Test.** Two in `HoldEvidenceTest`. The second shows that such a hold ends.
+
+**A test that it broke.** `ColumnFaultTest` lost one column of a region of 16, and required that the other column's lanes went on expiring. The 8 that are left are no majority, and a home cannot tell that from an even split whose other half has viewers. The promise is that those are not reset, and expiry on time is promised only while every region is healthy. So that requirement is now played in a region of 17, and the region of 16 must hold. Both keep every other check.
