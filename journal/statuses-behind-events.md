@@ -53,11 +53,11 @@ It won in the simulator. This is one seed of each scene, with 176,000 viewers. I
 | 1 s, and then 400 ms | 1.37 | 0.82 | 2,655 | 1.50 | 7,110 |
 | **1.3 s, and then 400 ms** | 1.39 | 0.72 | 2,815 | 1.45 | 3,265 |
 
-The last row also had other changes of that hour. Well hosts were no later in any row, and nothing was refused. The shorter limits gain little where the noise moves on, and move up to 15 times the viewers.
+The last row also had other changes of that hour, and a later build without the rule sent away 990 and 3,080. Well hosts were no later in any row, and nothing was refused. The shorter limits gain little where the noise moves on, and move up to 15 times the viewers.
 
 It lost on real hosts, in one run with no control. For 9 s after ten hosts starved, the old rule sent away about 1,500 viewers a second. At the tenth second the new rule began, and the total rose to 4,000.
 
-- **The closes fed the line.** One starved port was making 10,800 writes a second, and was level. While it shed, it made 3,600 with the same processor time. The old rule then took over, and left it 730 viewers. Three such hosts had their worst delays just then. The simulator prices a close far too low to show this.
+- **The closes fed the line.** One starved port was making 10,800 writes a second, and was level. While it shed, it made 3,600 with the same processor time. The old rule then took over, and left it 730 viewers. Three such hosts had their worst delays just then. Inferred: the simulator prices a close too low to show this.
 - **The handshakes filled two well hosts,** which had two thirds of the well hosts' tail. Both had slow processors, and were the emptiest, so the balancer preferred them. One of them led a lane. It took about 100 viewers a second, and by estimate those were half of its port's time. The lobby already started fewer sockets between turns, but never fewer than one for 128 turns. That is why it now goes by the clock when others have room.
 
 Both hosts' lines had begun to grow before that second wave, so shedding was not the only cause.
