@@ -2,6 +2,7 @@ package lantern.sim.relay;
 
 import static java.time.Duration.ofMillis;
 import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.MUMBAI;
 import static lantern.sim.Feeds.OREGON;
 import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
@@ -100,6 +101,28 @@ class HealingTest {
       heal(300);
       for (int second = 1; feeds.worstLagMillis(world.in(far), 1) >= 1000; second++)
         assertBelow(2 * 300_000 / 9, 1000L * second);
+    }
+  }
+
+  /** A region's hosts can work on a backlog only as far as it has come in order. */
+  @Test
+  void backlogsOfSeveralHomesShrinkFromTheStart() {
+    int feed = FEED / 2;
+    feeds = new Feeds(Settings.of(1, 1, 1, 2).withLanes(2), LISBON, OREGON, MUMBAI, SYDNEY);
+    try (var world = feeds.world) {
+      var sydney = world.in(3);
+      var homes = world.topology.regions().subList(0, 3);
+      for (int home = 0; home < homes.size(); home++) {
+        feeds.loadLanes(home, feed, 1, 1);
+        SharedCap.cap(world, world.in(home), sydney, 5L * feed);
+      }
+      feeds.run(3);
+      var heal = world.isolate(sydney);
+      feeds.run(20);
+      heal.run();
+      for (int home = 0; home < homes.size(); home++) feeds.change(home, 3, it -> it.loss = 0.02);
+      feeds.run(4);
+      for (var home : homes) assertBelow(17_000, feeds.lagMillis(sydney.getFirst(), home));
     }
   }
 
