@@ -75,6 +75,15 @@ final class Gauge {
   private boolean yielded;
   private long lost;
   private long rebuilt;
+
+  /** A gap is given up a moment after it shows, so some losses are of the last window's numbers. */
+  private long windowFrom;
+
+  private long lostEarlier;
+
+  /** How many more of the last window's datagrams the hosts may have dropped. */
+  private long hostsSpare;
+
   private long leastDelayNanos = Long.MAX_VALUE;
 
   private Queue queue = Queue.SHORT;
@@ -183,7 +192,9 @@ final class Gauge {
 
     noteDelay(leastDelayNanos, nowNanos);
     double hostsShare = MAX_HOST_LOSS * Math.min(1, slackNanos / LOSSY_SLACK_NANOS);
-    long hostsLost = Math.min(lost, (long) (hostsShare * (double) (received + lost)));
+    long hostsMost = (long) (hostsShare * (double) (received + lost));
+    long hostsLost = Math.min(lost, hostsMost + Math.min(lostEarlier, hostsSpare));
+    hostsSpare = Math.max(0, hostsMost - hostsLost);
     var window =
         new Window(
             nanos,
@@ -202,6 +213,7 @@ final class Gauge {
 
   void lost(long from, long until) {
     lost += Math.max(0, until - Math.max(from, countedFrom));
+    lostEarlier += Math.max(0, Math.min(until, windowFrom) - Math.max(from, countedFrom));
   }
 
   void rebuilt() {
@@ -257,7 +269,9 @@ final class Gauge {
 
   private void restart(long nowNanos) {
     startNanos = nowNanos;
+    windowFrom = highestNumber + 1;
     lost = 0;
+    lostEarlier = 0;
     rebuilt = 0;
     bytes = 0;
     received = 0;
