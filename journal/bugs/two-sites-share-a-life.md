@@ -1,6 +1,6 @@
 # Two sites under one number never stopped each other
 
-Its name was `two-sites-share-a-life`.
+**Open in part.** Its name is `two-sites-share-a-life`.
 
 **Found by** a tester, which is a model, on real processes. It is what [the order's check](confirmed-and-given-up.md) left. Release 0.8.0 stopped the first site.
 
@@ -18,8 +18,8 @@ A fence's link also outlived its address. A region went on taking the former mac
 
 **Still open,** as `two-sites-share-their-names`. Two sites that share their addresses too both count as listed. Release 0.8.0 told them apart by dialling back, so this is still worse than it was. The root alone would tell them apart, with no test of addresses. That was not built: an old home's lanes can have several roots, and a replica states that of its first lane with entries. A listed machine that is catching up could then stop its sound home. Each lane's root would have to be stated.
 
-A region that keeps no copy of the home stops the first site only while the second works.
+A region that has no copy of the second site's log stops the first only while the second works. That keeps the name `two-sites-share-a-life`, and is also worse than 0.8.0. I took the copy for a stored fact, but it is synced late: a power cut 5 s after the second site began erased it in 14 worlds of 30. The test of that had passed by luck. The fix to build keeps the root in the file `life`, beside the life that was seen, and states it when there is no copy.
 
 **A wrong guess.** The new rules stopped the machines in three mutants' scenarios before the mutated rule mattered, so those mutants survived. They now have scenarios in which nothing else stops the machines.
 
-**Tests.** `SharedLifeTest`. Its `evenIfBothHaveTheSameNames` is marked.
+**Tests.** `SharedLifeTest`. Its `evenIfBothHaveTheSameNames` and `orHasLostPower` are marked.

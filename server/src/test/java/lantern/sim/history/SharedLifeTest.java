@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import lantern.KnownBug;
 import lantern.sim.Machine;
 import lantern.sim.Replacement;
@@ -28,10 +29,21 @@ class SharedLifeTest extends LostHome {
 
   @Test
   void evenIfTheSecondIsDownAndTheRegionHasRestarted() {
+    returnWhileTheSecondIsDown(Machine::kill);
+  }
+
+  /** In about half of all worlds, that takes its copy of the second site's log. */
+  @Test
+  @KnownBug("two-sites-share-a-life")
+  void orHasLostPower() {
+    returnWhileTheSecondIsDown(Machine::cutPower);
+  }
+
+  private void returnWhileTheSecondIsDown(UnaryOperator<Machine> stop) {
     var first = giveUpAConfirmedSite();
     var before = store(far.getFirst());
     world.runFor(PROMISED).in(home).forEach(Machine::kill);
-    far.forEach(it -> it.cutPower().start());
+    far.forEach(it -> stop.apply(it).start());
 
     first.mend.run();
 
