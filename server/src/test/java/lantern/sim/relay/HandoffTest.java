@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import lantern.replication.relay.Inspection;
 import lantern.sim.Feeds;
@@ -16,6 +17,7 @@ import lantern.sim.Machine;
 import lantern.sim.RelayJudge;
 import lantern.sim.Settings;
 import lantern.sim.SharedCap;
+import lantern.sim.Watcher;
 import lantern.sim.World;
 import org.junit.jupiter.api.Test;
 
@@ -85,20 +87,34 @@ class HandoffTest {
   @Test
   void anOrderThatCrossesAParentsWakingIsRefused() {
     var calm = withParentLeaving();
+    var arrivesAfter = untilSuccessorIsOrdered(calm).plusMillis(200);
     var acceptsAfter = calm.world.runUntil("it accepts", () -> successorHasChild(calm));
+    assertBelow(200 + 370, acceptsAfter.toMillis());
     var feeds = withParentLeaving();
     var successor = successorOf(feeds).process;
 
-    // The order arrives 240 ms before that, as the fence is set ahead. It wakes 260 ms earlier.
-    feeds.world.runFor(acceptsAfter.minusMillis(840));
+    // It wakes 260 ms before the order arrives.
+    feeds.world.runFor(arrivesAfter.minusMillis(340 + 260));
     successor.pause();
     feeds.world.runFor(Duration.ofMillis(340));
     successor.resume();
 
     // A refusal costs a round trip of 400 ms.
-    long untilCalmNanos = Duration.ofMillis(840 - 340 + 130).toNanos();
+    long untilCalmNanos = Duration.ofMillis(260 + 370).toNanos();
     assertFalse(feeds.world.time.run(untilCalmNanos, () -> successorHasChild(feeds)));
     assertBelow(1000, feeds.run(3).worstLagMillis(feeds.world.in(1), 1));
+  }
+
+  private static Duration untilSuccessorIsOrdered(Feeds feeds) {
+    var ordered = new HashSet<Machine>();
+    feeds.world.watchers.add(
+        new Watcher() {
+          @Override
+          public void sent(Machine from, Machine to, byte[] datagram) {
+            if (Inspection.hasOrderToSend(datagram)) ordered.add(to);
+          }
+        });
+    return feeds.world.runUntil("an order leaves", () -> ordered.contains(successorOf(feeds)));
   }
 
   private static Feeds withParentLeaving() {
