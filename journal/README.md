@@ -201,6 +201,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [A flow that the first overflow shuts out](a-flow-that-is-shut-out.md)
 - [A host is judged by the time that it withholds](a-host-is-judged-by-what-it-withholds.md)
+- [Duties go by burden, and stolen time counts](duties-go-by-burden.md)
 - [A late port does more, and not less](a-late-port.md)
 - [Statuses go behind events, and a full port takes few newcomers](statuses-behind-events.md)
 - [Batches in flight](batches-in-flight.md)
