@@ -62,6 +62,21 @@ It lost on real hosts, in one run with no control. For 9 s after ten hosts starv
 
 Both hosts' lines had begun to grow before that second wave, so shedding was not the only cause.
 
+## Beside 63f87256
+
+The second trial ran each build once, on the same 40 quiet hosts. The new one also had every other change of the day, so no row is this entry's alone. The lobby's rule was never timed by itself.
+
+| | 63f87256 | New |
+|---|---|---|
+| Ten starved: p99, and on well hosts, ms | 966, 619 | 797, 556 |
+| The port's line then: p99 in ms, and share of the slowest 1% | 562, 55% | 382, 53% |
+| Viewers dropped then | 0 | 6,209, nearly all by one starved host |
+| In the cut, the median replica: longest line in ms, and packets dropped a second | 24, 111 | 8, 0 |
+| The cold start's longest line, ms | 129 | 157 |
+| A storm: until 99.9% were back, s | 7.7 | 8.2 |
+
+The line of a starved port is still half of the tail. What stands in the way is the price of a write, which only fewer viewers lower, and the price of moving them.
+
 ## Wrong guesses
 
 - **A starved port is best emptied sooner.** It cannot afford the closes, and its neighbours pay for the handshakes.
