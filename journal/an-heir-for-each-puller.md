@@ -52,14 +52,41 @@ Real processes on a saturated machine, with three replicas in Lisbon and three i
 | One of Sydney's is of 0.8.0 | 411 | 597, 624, 593 |
 | Two of Sydney's are of 0.8.0 | 329 | 727, 630, 985 |
 
+On 96 real hosts, one run of each. These hosts were far quieter than those that showed the problem, and the new build has other changes too. The cold start, the cut and the heal are left out.
+
+| | 0.8.0 | With heirs |
+|---|---|---|
+| Changes of puller | 24 | 43 |
+| Traced entries that waited over 300 ms at their sender, near a change | 22 | 3 |
+| The longest such wait | 529 ms | 550 ms |
+| Share of the slowest 1%'s time | 2% | 1% |
+
+The three waits were not traced to a cause. An earlier run switched heirs on and off in turns, but no puller changed while they were off.
+
+## Why pullers change
+
+That earlier run counted Sydney's 36 resignations by their cause. An heir took over in 34.
+
+| The puller was | Times | When |
+|---|---|---|
+| Sick | 18 | Mostly as ten hosts were starved |
+| Fit | 16 | 6 as the trial switched a rule of placement. 6 more came within 5 s of the starving, since several sick hosts' lanes had gone to one standby |
+| Without a source | 2 | As the cut began |
+
+The guess was that lanes mostly go back to a preferred host that has got well. Few of these did. A switch that let a fit puller of two lanes keep both showed no difference on such quiet hosts. That rule is now part of [placement](../design/health.md#placement) in large regions.
+
+Changes did not become fewer. Placement now also takes pulls from leaders and from hosts that are short of time, which is probably why there were 43.
+
 ## What it costs, and what is left
 
 - A status and an order each have one more trailing field. The server grew by about 240 lines.
 - A puller that loses datagrams gains little. What it loses while it resigns is requested only once it has finished.
+- A change in the middle of a backlog delays its end by 0.8 to 1.5 s in the simulator, where the whole takes 2.7 s.
 - Regions that are fed through the old puller still pause while they find the new one.
 - It cures none of the known second copies. Those come from two pullers that cannot hear each other. A sender that served only one of them would leave the other unfed.
 
 ## What went wrong
 
 - The change redrew the simulator's worlds, and two tests of health failed. The fault was older: a pause of 300 ms that began late in a beat was counted short, at 4 of 20 moments tried. It is now counted whole.
+- `HandoffTest.anOrderThatCrossesAParentsWakingIsRefused` took an order to arrive 240 ms before it is accepted. In a later world the gap was 288 ms, so the test mistook the second order for the first. It now times the order itself, with the same margins, and still catches its mutant.
 - A mutant that sends the heir everything again seemed to survive. It had failed in its test's set-up, which the runner does not count.
