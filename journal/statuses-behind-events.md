@@ -11,7 +11,7 @@ Traces of 63f87256 on 40 real hosts put 63% of the slowest 1% in the port's line
 
 | Change | Rule |
 |---|---|
-| Good news shares a write | A thread gives it 160 writes a second. Other viewers get it with their next write, or in place of the next repeat |
+| Good news shares a write, [since taken back](#good-news-taken-back) | A thread gives it 160 writes a second. Other viewers get it with their next write, or in place of the next repeat |
 | `StatusLine` | A viewer with only a status or a seal waits behind events, and leaves at a pace that would take the whole thread in 400 ms |
 | A full port takes few newcomers | While its events wait 150 ms and most other replicas start sockets at once, a thread starts 20 TLS sockets a second. The lobby turns the rest away unread |
 
@@ -62,6 +62,10 @@ It lost on real hosts, in one run with no control. For 9 s after ten hosts starv
 
 Both hosts' lines had begun to grow before that second wave, so shedding was not the only cause.
 
+## Good news: taken back
+
+Letting a return to `live` wait for the next write saved a seventh of the writes while homes flapped. But it could come 2 s late, and the contract has a status on each change of state. The manual had gained a sentence to allow that, which is a weaker promise. Good news now goes through `StatusLine` like the rest. [The patch](statuses-behind-events-good-news.patch) is kept. The first two trials on real hosts had it.
+
 ## Beside 63f87256
 
 The second trial ran each build once, on the same 40 quiet hosts. The new one also had every other change of the day, so no row is this entry's alone. The lobby's rule was never timed by itself.
@@ -93,4 +97,4 @@ The line of a starved port is still half of the tail. What stands in the way is 
 
 ## What it costs
 
-Among thousands of viewers, bad news may come 400 ms later, a repeat 80 ms later, and good news up to 2 s later. Up to 32 viewers of a thread wait for nothing. A viewer who dials a full replica may wait 3 s there, or dial again. A starved host still keeps its viewers until they lag 1 s over the limit.
+Among thousands of viewers, a change may be told 400 ms later, and a repeat 80 ms later. Up to 32 viewers of a thread wait for nothing. A viewer who dials a full replica may wait 3 s there, or dial again. A starved host still keeps its viewers until they lag 1 s over the limit.

@@ -49,15 +49,15 @@ final class HomeNews {
   }
 
   /**
-   * A seal counts as pressing once it is worth a write.
+   * Returns whether a status or a seal may be worth a write.
    *
    * @param stateChanges see {@link TopicFeeds#stateChanges}
    */
-  Statuses.News review(long stateChanges, long nowNanos) {
+  boolean review(long stateChanges, long nowNanos) {
     boolean hasSeals = seals != null && seals.hasNews(session.userName(), nowNanos);
     boolean wasInDoubt = verdicts != null;
     if (verdicts != null && !verdicts.review(session.userName(), nowNanos)) verdicts = null;
-    return hasSeals || wasInDoubt ? Statuses.News.PRESSING : statuses.news(stateChanges, nowNanos);
+    return hasSeals || wasInDoubt || statuses.hasNews(stateChanges, nowNanos);
   }
 
   /** Whether there may be something to add to a write that is made anyway. */

@@ -27,14 +27,6 @@ final class Statuses {
     void tell(Frame.Status status, boolean isRepeat);
   }
 
-  /** What a connection has yet to be told. */
-  enum News {
-    NONE,
-    /** Only that some home is live again. */
-    GOOD,
-    PRESSING
-  }
-
   private static final class Told {
     final HomeStanding home;
     int subscriptions;
@@ -76,22 +68,18 @@ final class Statuses {
   }
 
   /**
-   * That of a connection with no backlog of its own.
+   * Whether a connection with no backlog of its own has something to be told.
    *
    * @param stateChanges see {@link TopicFeeds#stateChanges}
    */
-  News news(long stateChanges, long nowNanos) {
-    if (isRepeatDue(false, nowNanos)) return News.PRESSING;
-    if (agreedAtChange == stateChanges) return News.NONE;
-    News news = News.NONE;
-    for (Told told : homes) {
-      if (told.state == told.home.state()) continue;
-      if (told.state != Frame.State.LAGGING || told.home.state() != Frame.State.LIVE)
-        return News.PRESSING;
-      news = News.GOOD;
+  boolean hasNews(long stateChanges, long nowNanos) {
+    if (agreedAtChange != stateChanges) {
+      for (Told told : homes) {
+        if (told.state != told.home.state()) return true;
+      }
+      agreedAtChange = stateChanges;
     }
-    if (news == News.NONE) agreedAtChange = stateChanges;
-    return news;
+    return isRepeatDue(false, nowNanos);
   }
 
   /**

@@ -60,29 +60,15 @@ class CrowdStatusTest {
   }
 
   @Test
-  void goodNewsSharesTheWriteOfAnEvent() {
-    lagAndRecover();
-    long before = writes();
-    scene.pass(600);
-    scene.topics.publish(QUIET, 1);
-    scene.settle();
-
-    assertTrue(writes() - before < VIEWERS * 1.05, writes() - before + " writes");
-    crowd.forEach(reader -> assertTrue(reader.take().contains("LIVE")));
-  }
-
-  @Test
-  void withNoEventItComesWhenTheNextStatusWasDue() {
-    lagAndRecover();
-    scene.pass(2000 + Delivery.TICK.toMillis());
-    crowd.forEach(reader -> assertEquals(List.of("LIVE"), reader.take()));
-  }
-
-  private void lagAndRecover() {
+  void goodNewsReachesAllWithinASecond() {
     scene.lagMillis = 1500L;
     scene.pass(500);
     crowd.forEach(reader -> assertEquals(List.of("LAGGING"), reader.take()));
+
     scene.lagMillis = 50L;
+    scene.pass(1000);
+
+    crowd.forEach(reader -> assertEquals(List.of("LIVE"), reader.take()));
   }
 
   private long writes() {
