@@ -43,7 +43,17 @@ The second was fitted by replaying the first 285 s of that run. It had 61 second
 | 10 s | 1.33 and 1.1 | 40 | 34% | 52 |
 | **10 s** | **1.5 and 1.2** | **28** | **26%** | **52** |
 
-An onset moves that replica's pulls, so this adds moves on such hosts. A lead does not move for it, since a lead's move stops its lane's publishes.
+A lead does not move for it, since a lead's move stops its lane's publishes.
+
+It then ran beside 0.8.0 on the same quiet hosts, once each, with the other changes of that day.
+
+| | 0.8.0 | With it |
+|---|---|---|
+| Leaders' seconds with a pull | 23% | 2% |
+| Changes of puller, outside the start, the cut and the heal | 24 | **43** |
+| Entries that waited 300 ms at their sender | 22 | 4 |
+
+We had guessed that an onset costs one move. But one column was nearly all slow hosts, each close to the limit, and about 20 moves passed lanes among them. The last lane of the heal was in that column too. So a puller is now relieved for a shortage only by a replica that waits a third less. That rule has run only in the simulator.
 
 ## Leaders that pull
 
@@ -72,4 +82,6 @@ Of 32 real processes, 8 ran 0.8.0, and three pairs were stopped and started in t
 - A heartbeat is up to 10 bytes longer. Reading `/proc/stat` takes 35 µs on 32 processors, ten times a second.
 - Turns are fixed once a puller fails, so that a warm standby takes over. When ten hosts starved at once, two heirs were thus handed up to four lanes each, and passed some on.
 - A lead no longer returns to its first choice, so columns can have unequal numbers of leaders.
+- The pulls of a column stay in it, however slow its hosts. In a heal a leader took a lane for 11 s.
+- `bench/regions/slow-hosts/run quarter` has no fair run. Its one run shared its cores with other work, at a load of over 60: 4.8 s, and 1.75 s on well hosts, with no control.
 - A small home has no burdens. Its refusals in a cold start, while a starved leader hands over, were not addressed.

@@ -48,6 +48,7 @@ public final class Placement {
   private final PullCapacity pullCapacity = new PullCapacity();
   private int lanesLed;
   private int lanesPulled;
+  private long delayNanos;
   private boolean isShort;
   private @Nullable LaneId taking;
   private long takingUntilNanos;
@@ -75,13 +76,12 @@ public final class Placement {
   /**
    * Whether this replica should take a lane from its fit puller, to even their loads. One that is
    * idle outranks every burdened puller at once, so it is given one lane at a time.
-   *
-   * @param reluctance as the puller states it, which is the only word of its shortage
    */
-  public boolean mayTake(LaneId lane, ReplicaId puller, int reluctance, long nowNanos) {
+  public boolean mayTake(LaneId lane, ReplicaId puller, long nowNanos) {
     if (!goesByBurden.getAsBoolean()) return neighbours.duties(puller) > duties() + 1;
     // Two pulls are no burden to one that has time for them.
-    if (Math.max(burden(puller), reluctance + 2) <= Math.max(burden() + 1, 2)) return false;
+    int theirs = burden(puller) + (isFarMoreDelayed(puller) ? SHORTAGE_BURDEN : 0);
+    if (theirs <= Math.max(burden() + 1, 2)) return false;
     if (taking != null && !taking.equals(lane) && nowNanos < takingUntilNanos) return false;
     taking = lane;
     takingUntilNanos = nowNanos + BETWEEN_LANES_NANOS;
@@ -162,8 +162,18 @@ public final class Placement {
   }
 
   void noteDelay(long delayNanos) {
-    double usualNanos = Math.max(LEAST_USUAL_DELAY_NANOS, neighbours.usual().delayNanos());
-    isShort = delayNanos > usualNanos * (isShort ? SHORT_UNTIL : SHORT_FROM);
+    this.delayNanos = delayNanos;
+    isShort = delayNanos > usualDelayNanos() * (isShort ? SHORT_UNTIL : SHORT_FROM);
+  }
+
+  private long usualDelayNanos() {
+    return Math.max(LEAST_USUAL_DELAY_NANOS, neighbours.usual().delayNanos());
+  }
+
+  /** Than this replica too, or a column of slow hosts would pass its lanes round. */
+  private boolean isFarMoreDelayed(ReplicaId neighbour) {
+    long nanos = neighbours.allotment(neighbour).delayNanos();
+    return nanos < Waits.UNKNOWN && nanos > SHORT_FROM * Math.max(usualDelayNanos(), delayNanos);
   }
 
   void tick(long nowNanos) {

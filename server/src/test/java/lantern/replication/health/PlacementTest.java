@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
@@ -31,9 +32,9 @@ final class PlacementTest {
     var placement = new Placement(SELF, neighbours, new Chokes(1, 0), () -> true, 0);
     var home = new Region("oregon");
 
-    assertTrue(placement.mayTake(new LaneId(home, 0), leader, 3, 0));
-    assertFalse(placement.mayTake(new LaneId(home, 4), leader, 3, 0));
-    assertTrue(placement.mayTake(new LaneId(home, 4), leader, 3, SECONDS.toNanos(1)));
+    assertTrue(placement.mayTake(new LaneId(home, 0), leader, 0));
+    assertFalse(placement.mayTake(new LaneId(home, 4), leader, 0));
+    assertTrue(placement.mayTake(new LaneId(home, 4), leader, SECONDS.toNanos(1)));
   }
 
   /** The figures are those of real replicas, in ms of each second. */
@@ -54,6 +55,27 @@ final class PlacementTest {
     }
 
     assertEquals(List.of(0, 1, 1, 0), reluctances);
+  }
+
+  @Test
+  void aPullerThatIsShortIsRelievedOnlyByOneThatWaitsFarLess() {
+    var delays = Map.of("lisbon-2", 230, "lisbon-3", 230, "lisbon-4", 400);
+    var neighbours = new Neighbours(SELF, delays.keySet().stream().map(ReplicaId::new).toList());
+    for (var id : neighbours.ids()) {
+      var given = new Allotment(0, 0, MILLISECONDS.toNanos(delays.get(id.name())), 0);
+      var load = new HealthBeat.Load(0, 0);
+      neighbours.said(
+          id, new HealthBeat(false, State.WELL, 1, Waits.NONE, 0, load, given, 0), false);
+      neighbours.setHeard(id, true);
+    }
+    var placement = new Placement(SELF, neighbours, new Chokes(3, 0), () -> true, 0);
+    var lane = new LaneId(new Region("oregon"), 0);
+    var puller = new ReplicaId("lisbon-4");
+
+    placement.noteDelay(MILLISECONDS.toNanos(330));
+    assertFalse(placement.mayTake(lane, puller, 0));
+    placement.noteDelay(MILLISECONDS.toNanos(180));
+    assertTrue(placement.mayTake(lane, puller, 0));
   }
 
   @Test

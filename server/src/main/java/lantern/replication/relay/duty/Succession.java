@@ -138,7 +138,7 @@ public final class Succession {
         && rank.fitness() == Fitness.FIT
         && rank.hearsMajority()
         && rank.turn() < context.topology().replicas(context.region()).size()
-        && !placement.mayTake(lane, other.id(), turns.reluctance(rank.turn()), nowNanos);
+        && !placement.mayTake(lane, other.id(), nowNanos);
   }
 
   /**

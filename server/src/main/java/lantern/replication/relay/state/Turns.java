@@ -27,10 +27,6 @@ public final class Turns {
     return turn < replicas() ? turn % columnSize() : turn;
   }
 
-  public int reluctance(int turn) {
-    return (turn - place(turn)) / columnSize();
-  }
-
   private int columnSize() {
     return Math.ceilDiv(replicas(), topology.columns(region).size());
   }
