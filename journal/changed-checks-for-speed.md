@@ -77,3 +77,10 @@ The other edits follow a changed signature or format. Nothing in `lab` changed.
 ## Also
 
 `RateLimit` cites `journal/holding-viewers-back.md`, which does not exist at e65fb634.
+
+## What was then mended
+
+- An unready process, such as a gateway that reaches no replica, keeps its viewers: `StrandedTest.aProcessThatWouldNotTakeThemBackKeepsThem`.
+- Only a viewer whose homes are all `live` waits in `StatusLine`. A home lags before it is `cut_off`, so that news, repeats and good news come as in 0.8.0. `CrowdStatusTest.noneWaitsOverTwoSecondsForARepeat` failed before. The first `lagging` can still be 400 ms later in a crowd.
+- Readers that are not movable have a row in the known issues.
+- `FenceJudge`'s excuse is **not** narrowed yet.

@@ -64,7 +64,7 @@ Both hosts' lines had begun to grow before that second wave, so shedding was not
 
 ## Good news: taken back
 
-Letting a return to `live` wait for the next write saved a seventh of the writes while homes flapped. But it could come 2 s late, and the contract has a status on each change of state. The manual had gained a sentence to allow that, which is a weaker promise. Good news now goes through `StatusLine` like the rest. [The patch](statuses-behind-events-good-news.patch) is kept. The first two trials on real hosts had it.
+Letting a return to `live` wait for the next write saved a seventh of the writes while homes flapped. But it could come 2 s late, and the contract has a status on each change of state. The manual had gained a sentence to allow that, which is a weaker promise. A viewer that is not live is now told at its review, as before, and skips `StatusLine`. [The patch](statuses-behind-events-good-news.patch) is kept. The first two trials on real hosts had it.
 
 ## Beside 63f87256
 
@@ -97,4 +97,4 @@ The line of a starved port is still half of the tail. What stands in the way is 
 
 ## What it costs
 
-Among thousands of viewers, a change may be told 400 ms later, and a repeat 80 ms later. Up to 32 viewers of a thread wait for nothing. A viewer who dials a full replica may wait 3 s there, or dial again. A starved host still keeps its viewers until they lag 1 s over the limit.
+Among thousands of viewers, the first `lagging` may be told 400 ms later. Up to 32 viewers of a thread wait for nothing. A viewer who dials a full replica may wait 3 s there, or dial again. A starved host still keeps its viewers until they lag 1 s over the limit.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What one connection was last told about each home that it follows. */
 final class Statuses {
   /** Reviews come every half second, so the first one past this is 2 s after the last status. */
-  private static final long REPEAT_NANOS = MILLISECONDS.toNanos(1550);
+  private static final long REPEAT_NANOS = MILLISECONDS.toNanos(1501);
 
   /** From this long after the last, a repeat goes with any other frame, and costs no write. */
   private static final long MAY_REPEAT_NANOS = MILLISECONDS.toNanos(1300);

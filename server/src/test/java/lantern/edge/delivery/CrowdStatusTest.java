@@ -71,6 +71,19 @@ class CrowdStatusTest {
     crowd.forEach(reader -> assertEquals(List.of("LIVE"), reader.take()));
   }
 
+  @Test
+  void noneWaitsOverTwoSecondsForARepeat() {
+    scene.lagMillis = 1500L;
+    int[] toldAt = new int[VIEWERS];
+    for (int millis = 0; millis < 9000; millis += 10) {
+      scene.passInNaps(10);
+      for (int i = 0; i < VIEWERS; i++) {
+        assertTrue(millis - toldAt[i] <= 2000, "told at " + toldAt[i] + ", and not by " + millis);
+        if (!crowd.get(i).take().isEmpty()) toldAt[i] = millis;
+      }
+    }
+  }
+
   private long writes() {
     return crowd.stream().mapToLong(it -> it.writes).sum();
   }

@@ -58,6 +58,21 @@ class StrandedTest {
     }
   }
 
+  /** As a gateway that reaches no replica is. Six statuses take longer than the longest stay. */
+  @Test
+  void aProcessThatWouldNotTakeThemBackKeepsThem() throws Exception {
+    try (var port = new Port()) {
+      Caller movable = port.connect().upgradeAt("/v1/ws?movable=1");
+      movable.say("{'type':'subscribe','topic':'lisbon/board'}").expectFrame("'subscribed'");
+
+      port.ready = false;
+      port.isCutOff = true;
+
+      for (int statuses = 0; statuses < 6; statuses++)
+        assertTrue(new String(movable.message().payload(), UTF_8).contains("status"));
+    }
+  }
+
   private static Caller.Message afterStatuses(Caller viewer) throws IOException {
     for (int statuses = 0; statuses < 30; statuses++) {
       var next = viewer.message();
