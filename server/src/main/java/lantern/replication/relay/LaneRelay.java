@@ -27,14 +27,12 @@ import lantern.replication.relay.message.LaneStatus.Fitness;
 import lantern.replication.relay.message.RelayMessage;
 import lantern.replication.relay.message.RelayMessage.Admitted;
 import lantern.replication.relay.message.RelayMessage.AskAdmitted;
-import lantern.replication.relay.message.RelayMessage.AskPosition;
 import lantern.replication.relay.message.RelayMessage.Credit;
 import lantern.replication.relay.message.RelayMessage.Fetch;
 import lantern.replication.relay.message.RelayMessage.Fetched;
 import lantern.replication.relay.message.RelayMessage.Flow;
 import lantern.replication.relay.message.RelayMessage.Held;
 import lantern.replication.relay.message.RelayMessage.Install;
-import lantern.replication.relay.message.RelayMessage.Position;
 import lantern.replication.relay.message.RelayMessage.Pull;
 import lantern.replication.relay.message.RelayMessage.Stop;
 import lantern.replication.relay.message.WanMessage;
@@ -254,9 +252,6 @@ final class LaneRelay implements Children.Host {
       }
       case Credit credit -> outlets.receive(link, credit);
       case Stop stop -> outlets.receive(link, stop, nowNanos);
-      case AskPosition _ ->
-          new Position(localLane.id(), localLane.position()).sendOn(link, nowNanos);
-      case Position answer -> copier.hear(link.peer(), answer.position(), nowNanos);
       case Fetch fetch -> repair.answer(link, fetch, nowNanos);
       case Fetched fetched -> repair.receive(link, fetched, nowNanos);
       case AskAdmitted _ -> intake.admissions().answer(link, hasDuty(), nowNanos);

@@ -6,16 +6,12 @@ import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Arrays;
 import java.util.List;
 import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
-import lantern.replication.relay.message.RelayCodec;
-import lantern.replication.relay.message.RelayMessage.AskPosition;
 import lantern.sim.Feeds;
 import lantern.sim.Figures;
 import lantern.sim.Machine;
@@ -204,32 +200,8 @@ class ThinHostTest {
         .toList();
   }
 
-  /** No neighbour says how far it is, as none of 0.8.0 does, so the keeper cannot go round. */
   @Test
   void aKeeperThatIsFarBehindItsColumnIsNotReady() {
-    var thin = thinTheWayFromThePullers();
-    var questions =
-        world.topology.lanes().stream().map(it -> RelayCodec.write(new AskPosition(it))).toList();
-    world.wires.rewrite =
-        (_, frame, headBytes) -> {
-          byte[] message = Arrays.copyOfRange(frame, headBytes, frame.length);
-          boolean asks = questions.stream().anyMatch(it -> Arrays.equals(it, message));
-          return asks ? List.of() : List.of(frame);
-        };
-
-    assertTrue(stopsBeingReady(thin), "it stops being ready");
-  }
-
-  @Test
-  void butOneThatCanCopyFromAnotherKeeperStaysReady() {
-    assertFalse(stopsBeingReady(thinTheWayFromThePullers()));
-  }
-
-  private boolean stopsBeingReady(Machine machine) {
-    return world.time.run(ofSeconds(8).toNanos(), () -> !machine.process.isReady());
-  }
-
-  private Machine thinTheWayFromThePullers() {
     begin(Settings.of(1, 16));
     var region = world.in(1);
     var thin =
@@ -240,7 +212,10 @@ class ThinHostTest {
     // Its own home's lanes come from their leaders, and would give it away.
     var pullers = region.stream().filter(it -> !it.process.report().relay().feeds().isEmpty());
     SharedCap.cap(world, pullers.toList(), List.of(thin), FEED / 4);
-    return thin;
+
+    boolean isUnready = world.time.run(ofSeconds(8).toNanos(), () -> !thin.process.isReady());
+
+    assertTrue(isUnready, "it stops being ready");
   }
 
   private void assertLiveInTheEnd(List<Machine> machines) {

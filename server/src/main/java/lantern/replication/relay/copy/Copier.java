@@ -34,7 +34,6 @@ public final class Copier {
   private final HomeLanes home;
   private final Health health;
   private final CopyTree tree;
-  private final Detour detour;
   private final long maxWindowBytes;
   private final Streak owed = new Streak();
 
@@ -73,7 +72,6 @@ public final class Copier {
     this.home = context.home();
     this.health = context.neighbourhood().health();
     this.tree = new CopyTree(localLane, new Turns(context.topology(), context.region()));
-    this.detour = new Detour(localLane, nowNanos);
     this.maxWindowBytes = context.reserve().fitInHeap(CopyWindow.maxBytes(localLane.weight()));
     this.window = new CopyWindow(maxWindowBytes);
     this.targetAtNanos = nowNanos;
@@ -148,10 +146,9 @@ public final class Copier {
     var source = puller == null ? peers.bridge() : puller;
     if (source != null && !isShunned(source) && !hasNothingToGive(source)) {
       var forwarder = tree.forwarder(source, peers, ownTurn, nowNanos);
-      var usual = forwarder == null || isShunned(forwarder) ? source : forwarder;
-      var chosen = detour.source(usual, peers.without(this::isShunned), inlet, nowNanos);
-      if (!chosen.equals(source)) health.watch(chosen.id(), nowNanos);
-      return chosen;
+      if (forwarder == null || isShunned(forwarder)) return source;
+      health.watch(forwarder.id(), nowNanos);
+      return forwarder;
     }
     var other = aheadOrPresent(peers);
     boolean doesBetter =
@@ -213,11 +210,6 @@ public final class Copier {
 
   private void grant(CopyReceiver inlet, long nowNanos) {
     inlet.grant(window.bytes(inlet.takenBytes(), nowNanos), nowNanos);
-  }
-
-  /** Takes a neighbour's word of how far it has the lane. */
-  public void hear(ReplicaId neighbour, long position, long nowNanos) {
-    detour.hear(neighbour, position, nowNanos);
   }
 
   /** A copy that this replica had no room for is not the neighbour's failure. */

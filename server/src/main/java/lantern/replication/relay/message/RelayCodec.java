@@ -17,7 +17,6 @@ import lantern.replication.relay.message.RelayMessage.Accept;
 import lantern.replication.relay.message.RelayMessage.Admitted;
 import lantern.replication.relay.message.RelayMessage.Answer;
 import lantern.replication.relay.message.RelayMessage.AskAdmitted;
-import lantern.replication.relay.message.RelayMessage.AskPosition;
 import lantern.replication.relay.message.RelayMessage.Call;
 import lantern.replication.relay.message.RelayMessage.Clear;
 import lantern.replication.relay.message.RelayMessage.Credit;
@@ -28,7 +27,6 @@ import lantern.replication.relay.message.RelayMessage.Fetched;
 import lantern.replication.relay.message.RelayMessage.Heads;
 import lantern.replication.relay.message.RelayMessage.Held;
 import lantern.replication.relay.message.RelayMessage.Install;
-import lantern.replication.relay.message.RelayMessage.Position;
 import lantern.replication.relay.message.RelayMessage.Pull;
 import lantern.replication.relay.message.RelayMessage.Status;
 import lantern.replication.relay.message.RelayMessage.Stop;
@@ -55,9 +53,7 @@ public final class RelayCodec {
     CALL,
     ANSWER,
     ASK_ADMITTED,
-    ADMITTED,
-    ASK_POSITION,
-    POSITION
+    ADMITTED
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -105,8 +101,6 @@ public final class RelayCodec {
               start(out, Tag.FETCHED, m).number(m.position()).list(m.entries(), out::entry);
           case AskAdmitted m -> start(out, Tag.ASK_ADMITTED, m);
           case Admitted m -> write(start(out, Tag.ADMITTED, m), m);
-          case AskPosition m -> start(out, Tag.ASK_POSITION, m);
-          case Position m -> start(out, Tag.POSITION, m).number(m.position());
           case Held m ->
               WanCodec.write(
                   start(out, Tag.HELD, m).int64(m.epoch().value()).number(m.guard()), m.piece());
@@ -144,8 +138,6 @@ public final class RelayCodec {
               WanCodec.ranges(in),
               WanCodec.ranges(in),
               WanCodec.ranges(in));
-      case ASK_POSITION -> new AskPosition(lane(in));
-      case POSITION -> new Position(lane(in), in.count());
       case HELD ->
           new Held(lane(in), new Epoch(in.int64()), WanCodec.offset(in), WanCodec.piece(in));
     };

@@ -116,12 +116,6 @@ public sealed interface RelayMessage {
       List<Range> inherited)
       implements OfLane {}
 
-  /** Asks for a {@link Position} at once. */
-  record AskPosition(LaneId lane) implements OfLane {}
-
-  /** How far the sender has stored a lane. */
-  record Position(LaneId lane, long position) implements OfLane {}
-
   /** Asks for entries to replace damaged ones. */
   record Fetch(LaneId lane, LogId newest, long position) implements OfLane {}
 

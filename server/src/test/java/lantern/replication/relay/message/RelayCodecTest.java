@@ -57,8 +57,6 @@ class RelayCodecTest {
                       new Bequest(ID, ID, 3)))),
           new RelayMessage.Held(
               LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
-          new RelayMessage.AskPosition(LANE),
-          new RelayMessage.Position(LANE, 7),
           new RelayMessage.AskAdmitted(LANE),
           new RelayMessage.Admitted(
               LANE,
