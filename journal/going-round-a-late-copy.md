@@ -7,9 +7,9 @@ On 40 real hosts that lost time, copies inside the region were 21 to 32% of the 
 | Tried | Outcome |
 |---|---|
 | BBR inside a region | Kept |
-| A keeper asks another for a late copy | Kept |
 | A consumer allows for its own slow network | Kept |
 | A least resend timeout of 50 ms | [A patch](going-round-a-late-copy.resend.patch) |
+| A keeper asks another for a late copy | [A patch](going-round-a-late-copy.detour.patch) |
 | A consumer moves at 250 ms | [A patch](going-round-a-late-copy.sources.patch) |
 | No unfed forwarder that is sick | [A patch](going-round-a-late-copy.forwarders.patch) |
 
@@ -40,9 +40,9 @@ A keeper does not know how far its neighbours are, since their statuses come eve
 
 - Subscribe to a second keeper as well. That needs no new message, but doubles what a slow host receives.
 - Ask all the time. That costs every calm replica.
-- Ask only while the copy is late, and move only if the answer overtakes it. A keeper that hears everyone late hears the answer late too, so it stays.
+- Ask only while the copy is late, and move only if the answer overtakes it. The guess was that a keeper which is slow itself hears the answer late too, and stays. [Real hosts](#why-asking-another-keeper-lost) showed otherwise.
 
-In the simulator, with 900 ms added from the puller to one keeper, that keeper's worst lag is 510 ms, against 1,110 before and 210 with no fault. With 300 ms added to all that one keeper hears, or between all, each takes 2.2 MB in 10 s for a feed of 2.0.
+In the simulator, with 900 ms added from the puller to one keeper, that keeper's worst lag was 510 ms, against 1,110 before and 210 with no fault. With 300 ms added to all that one keeper hears, or between all, each took 2.2 MB in 10 s for a feed of 2.0.
 
 The 3 s rule could not be replaced. It decides when a neighbour stops counting as ahead, after which a puller fetches the same entries from another region. At 250 ms that would bring second copies.
 
@@ -75,7 +75,22 @@ Each change was on for 8 of 16 slots of 12 s, on one region of 40. These hosts w
 
 Slots' p99s ranged from 61 to 112 ms, so none of those differences is sure. In the whole run, with its cold start, cut and ten starved hosts, keepers asked 17,911 times and moved 471 times.
 
-## Tests that changed
+## Why asking another keeper lost
 
-- `ThinHostTest` thins a keeper's way from the pullers, and expects it to stop being ready. It now goes round and stays ready, which a new case asserts. The old case drops its questions, as 0.8.0 does, and keeps its limit.
-- `LostColumnTest.orIfNoneOfThemCanStoreIt` failed in a redrawn world, where a standby with a hung disk still had room in memory and stored more. It now waits until no keeper stores, and its limits count from then.
+A second pair of runs, on quiet hosts again, set a build with BBR and asking beside 0.8.0. The build had other changes too, and ran first, on colder hosts. These times are from an entry's first copy in the region to its arrival at each keeper.
+
+| | p99, ms | In 0.8.0 | Sent twice, of those over 250 ms | In 0.8.0 |
+|---|---|---|---|---|
+| The cold start | 1,429 | 428 | 39% | 7% |
+| Calm | 91 | 100 | 22% | 0% |
+| Ten hosts starved | 217 | 153 | 21% | 3% |
+
+With ten hosts starved, 39 of the 44 copies that took over 500 ms went to one keeper, from senders that had them on time. It moved again and again, and was as late from each. The likely reason is that a saturated host's backlog waits in each copy's own socket, so a small answer on an idle one passes it. The simulated fault delayed all bytes alike, and hid that. Each move then drops what is on its way, and adds to the load.
+
+A next try should count a replica's late copies, and move only if those from other senders are on time. It also needs a scene in which reading costs time.
+
+On one machine, with six replicas and 15% loss on some of their connections, viewers' p99 was 332, 573 and 1,327 ms with BBR and asking, against 2,900, 4,391 and 7,078 in 0.8.0. The two were not run apart there. So BBR's own gain has been shown only in the tunnel, and no run on hosts that lose much time has tested it.
+
+## A test that changed
+
+`LostColumnTest.orIfNoneOfThemCanStoreIt` failed in a redrawn world, where a standby with a hung disk still had room in memory and stored more. It now waits until no keeper stores, and its limits count from then.
