@@ -7,6 +7,7 @@ package lantern.edge.delivery;
  * @param prompt those whose last packet met no queue
  * @param late those whose last packets met one
  * @param packets sent since the last look, as are the rest
+ * @param sentBytes that were acknowledged
  */
 public record Acks(
     int connections,
@@ -18,6 +19,8 @@ public record Acks(
     long receivedBytes) {
   public static final Acks NONE = new Acks(0, 0, 0, 0, 0, 0, 0);
   public static final Acks SILENT = new Acks(1, 0, 0, 0, 0, 0, 0);
+
+  private static final int FEW_PACKETS = 8;
 
   public Acks plus(Acks more) {
     return new Acks(
@@ -33,6 +36,11 @@ public record Acks(
   /** They share nothing but this host's network, so a queue that all of them meet is there. */
   boolean showAQueue() {
     return prompt == 0 && late > 0;
+  }
+
+  /** A full network never stops carrying, as the tunnel of a host that loses time does. */
+  boolean showAStall() {
+    return packets >= FEW_PACKETS && sentBytes == 0;
   }
 
   double lostShare() {

@@ -15,8 +15,8 @@ final class RateLimit {
   /** Viewers yield no further than to this share of their peers' bytes. */
   private static final double SHARE_OF_PEERS = 0.5;
 
-  /** Losses are counted over so long. */
-  private static final long ROUND_NANOS = MILLISECONDS.toNanos(190);
+  /** Losses and rates are counted over so long. */
+  static final long ROUND_NANOS = MILLISECONDS.toNanos(190);
 
   // A limit begins after so many rounds of overflow in a row. At viewers' usual rate, those must
   // outlast an oversold host's bad spell.
@@ -32,6 +32,9 @@ final class RateLimit {
 
   /** What viewers must lose to begin a limit with no queue to show, as under a policer. */
   private static final double LOST_SHARE_ALONE = 0.1;
+
+  /** For so long after a stall, losses are taken for its own, or those of briefer ones. */
+  private static final long STALL_EXPLAINS_NANOS = MILLISECONDS.toNanos(3000);
 
   /** Peers may send so few packets that a round misses their losses. */
   private static final double KEPT_EACH_ROUND = 0.8;
@@ -50,6 +53,7 @@ final class RateLimit {
   private double floor = LEAST;
   private double usualRate;
   private double peersLostShare;
+  private long sinceStallNanos = STALL_EXPLAINS_NANOS;
   private long queueNanos;
   private long sinceOverflowNanos;
   private long unneededNanos;
@@ -78,8 +82,13 @@ final class RateLimit {
     viewers = viewers.plus(ofViewers);
     viewersBytes += bytes;
     roundNanos += nanos;
+    Acks all = ofPeers.plus(ofViewers);
+    // Viewers alone may just be distant, or all have been sent a burst.
+    boolean isStalled = ofPeers.packets() > 0 && all.showAStall();
+    sinceStallNanos = isStalled ? 0 : sinceStallNanos + nanos;
+    if (isStalled && queueNanos < QUEUE_NANOS) limit = NONE;
     if (roundNanos >= ROUND_NANOS) endRound();
-    noteQueue(ofPeers.plus(ofViewers), nanos);
+    noteQueue(all, nanos);
     sinceOverflowNanos = overflows > 0 ? 0 : sinceOverflowNanos + nanos;
     double boldness = Math.min(1, sinceOverflowNanos / WARY_NANOS);
     limit *= Math.pow(2, boldness * boldness * nanos / 1e9);
@@ -116,6 +125,7 @@ final class RateLimit {
 
   /** Losses on one side alone are those of its own paths. */
   private boolean hasOverflowed() {
+    if (limit == NONE && sinceStallNanos < STALL_EXPLAINS_NANOS) return false;
     Acks all = peers.plus(viewers);
     if (all.showAQueue()) return all.lostShare() > LOST_SHARE;
     double share = limit == NONE ? LOST_SHARE_ALONE : LOST_SHARE;

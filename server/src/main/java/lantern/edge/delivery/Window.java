@@ -14,7 +14,7 @@ final class Window {
   /** So much may be under way even while packets are lost. */
   static final int ALWAYS_ALLOWED_BYTES = 1 << 20;
 
-  // For each look. The first is the smaller, since a queue shows only a few looks late.
+  // For each look, and each round. The first is small, since a queue shows a few looks late.
   private static final double GROWTH_WITH_ROOM = 1.25;
   private static final double GROWTH_WITH_THE_RATE = 1.5;
 
@@ -27,12 +27,13 @@ final class Window {
   private final LongSupplier leftBytes;
   private long underWayBytes;
   private long maxBytes = HARMLESS_BYTES;
-  private long countedNanos;
+  private long roundBeganNanos;
+  private long roundBytes;
   private double rateAtLastGrowth;
 
   Window(LongSupplier leftBytes, long nowNanos) {
     this.leftBytes = leftBytes;
-    this.countedNanos = nowNanos;
+    this.roundBeganNanos = nowNanos;
   }
 
   synchronized boolean isEmpty() {
@@ -59,16 +60,22 @@ final class Window {
       rateAtLastGrowth = underWayBytes = 0;
       return;
     }
-    double rate = left * 1e9 / (nowNanos - countedNanos);
-    countedNanos = nowNanos;
+    roundBytes += left;
     Acks all = peers.plus(viewers);
     if (all.showAQueue() && all.lostShare() > RateLimit.LOST_SHARE) maxBytes = ALWAYS_ALLOWED_BYTES;
-    else resize(rate, viewers.showAQueue());
+    else if (nowNanos - roundBeganNanos >= RateLimit.ROUND_NANOS)
+      resize(viewers.showAQueue(), nowNanos);
     cancel(left);
   }
 
   /** It grows only while that makes the host send more, as it does for distant and slow readers. */
-  private void resize(double rate, boolean isOnItsWay) {
+  private void resize(boolean isOnItsWay, long nowNanos) {
+    double seconds = (nowNanos - roundBeganNanos) / 1e9;
+    double rate = roundBytes / seconds;
+    roundBeganNanos = nowNanos;
+    roundBytes = 0;
+    // Such a round began before these copies did.
+    if (seconds > 1) return;
     if (maxBytes < HARMLESS_BYTES || underWayBytes < maxBytes / 2) {
       maxBytes = HARMLESS_BYTES;
       rateAtLastGrowth = Math.min(rate, rateAtLastGrowth);
@@ -78,6 +85,6 @@ final class Window {
     }
     boolean isIdling = rate < rateAtLastGrowth / 2 || rate * STALLED_SECONDS < underWayBytes;
     // What has not left went to stalled readers behind a proxy, or that compressed it.
-    if (isIdling && !isOnItsWay) cancel(underWayBytes / 8);
+    if (isIdling && !isOnItsWay) cancel(underWayBytes / 2);
   }
 }

@@ -34,6 +34,7 @@ class FullNetworkTest {
   private double readersLostShare;
 
   private double othersQueueSeconds;
+  private boolean isBlackedOut;
   private double backlogBytes;
   private long seenBytes;
   private long leftBytes;
@@ -364,6 +365,17 @@ class FullNetworkTest {
   }
 
   @Test
+  void norDoesOneThatDropsEverythingForAThirdOfTheTimeEvenInASurge() {
+    capacity = 100 * CAPACITY;
+    var crowd = crowd(HOT, 150);
+    for (int spell = 0; spell < 100; spell++) {
+      isBlackedOut = spell % 2 == 0;
+      playEvents(isBlackedOut ? 3 : 4, HOT);
+      assertEquals(0, mostLacking(crowd), "in spell " + spell);
+    }
+  }
+
+  @Test
   void anotherProgramsQueueThatLosesNothingHoldsNobodyBack() {
     capacity = 100 * CAPACITY;
     othersQueueSeconds = 0.05;
@@ -463,6 +475,7 @@ class FullNetworkTest {
     long lost = (long) (dropped / PACKET_BYTES + strayLostShare * offered);
     packets += offered;
     lostPackets += lost;
+    if (isBlackedOut) return readersAcks = new Acks(1, 0, 0, offered, offered, 0, 0);
     int late = isLate ? 1 : 0;
     long lostByReaders = lost + (long) (readersLostShare * offered);
     readersAcks = new Acks(1, 1 - late, late, offered, lostByReaders, 0, 0);

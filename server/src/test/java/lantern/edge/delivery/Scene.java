@@ -54,7 +54,7 @@ final class Scene {
 
   /** Every reader's packets wait in a queue, which drops a fifth of them. */
   void fillNetwork() {
-    readersAcks = () -> new Acks(1, 0, 1, 10, 2, 0, 0);
+    readersAcks = () -> new Acks(1, 0, 1, 10, 2, 8000, 0);
   }
 
   long nowNanos() {
