@@ -233,7 +233,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Margins on bad links](margins-on-bad-links.md)
 - [Leaders report their queue](leaders-report-their-queue.md)
 - [Doors on busy hosts](doors-on-busy-hosts.md)
-- [Room for peers on a full network](room-for-peers.md)
+- [Room for peers on a full network](room-for-peers.md). **Mostly gone:** [holding viewers back ends](holding-viewers-back.md).
 - [Tests that raced](tests-that-raced.md)
 - [A new reader's stumbles](a-new-readers-stumbles.md)
 - [Reading the second five-region run](reading-the-second-five-region-run.md)

@@ -42,7 +42,7 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | [Small faults of the tools](bugs/small-faults-of-the-tools.md) | Each was seen once or twice | No test has been written yet |
 | Where UDP is blocked, a capped link is left late, and [buffers cap a long one](tcp-on-a-long-link.md) | A model's runs on real networks, 4 of 4 and 2 of 2 | The simulator has no model of TCP's windows, and its scenario of the cap was on time |
 | A starved process [keeps its viewers](bugs/starved-replica-keeps-viewers.md) or [drops them](a-late-port.md), and publishes fail [just after a pause](audit-runs.md) | By reading, one run, and the audit | The last two take real threads and a bound on real time |
-| [A stall that passes for a full network](stalls-that-pass-for-a-full-network.md), [a viewer with one replica](turning-a-crowd-away.md), and a padded `close_notify` | One large run, and reading | No test has been written yet |
+| [A network that fills slowly](stalls-that-pass-for-a-full-network.md), [a viewer with one replica](turning-a-crowd-away.md), and a padded `close_notify` | One large run, and reading | No test has been written yet |
 | Java behind a limit on frames, Firefox after three resets, and a `leave` that is lost | By reading | No test has been written yet |
 | Rosters list members who had left, just after a restore | By reading | No test has been written yet |
 
