@@ -24,8 +24,14 @@ class BacklogPaceTest {
 
   @Test
   void itGrowsWithThatWait() {
-    pace.setWaitingShare(0.4);
-    assertEquals(950, stepMillis(1000));
+    pace.setWaitingShare(0.5);
+    assertEquals(900, stepMillis(1000));
+  }
+
+  @Test
+  void butNeverPastItsLimit() {
+    pace.setWaitingShare(1);
+    assertEquals(1200, stepMillis(1000));
   }
 
   @Test
