@@ -229,6 +229,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Turning a crowd away](turning-a-crowd-away.md)
 - [A cheaper handshake](a-cheaper-handshake.md)
 - [A backlog moves one step for each round trip](a-step-for-each-round-trip.md)
+- [A backlog's step ends with the quickest answer](a-step-for-the-quickest-answer.md)
 - [TCP on a long link, and a full link that passed for a small one](tcp-on-a-long-link.md)
 - [Margins on bad links](margins-on-bad-links.md)
 - [Leaders report their queue](leaders-report-their-queue.md)

@@ -23,7 +23,7 @@ So the hosts had room for the bytes, and no byte was cut.
 | The same with 300 ms | A publish took 701 ms on thin networks. A longer step for the last lane only lengthens a network's queue |
 | **A step of 150 ms, longer only as far as the core thread waits for a processor** | Chosen. The kernel reports that wait. It was 0.28 to 0.5 of the time on the real hosts |
 
-[The design](../design/relay.md#live-work-goes-first) has the rules. The rate, its target, the calm round trip and the calls of a calm replica are gone.
+[A later entry](a-step-for-the-quickest-answer.md) changed these rules. The rate, its target, the calm round trip and the calls of a calm replica are gone.
 
 ## What each part gains
 
