@@ -61,6 +61,19 @@ class BusyHostsTest {
     busy.assertLiveWithin(busy.far.stream().filter(it -> !it.equals(slow)).toList(), 5000);
   }
 
+  @Test
+  void norDoesOneWhoseEveryAnswerIsLate() {
+    busy.start(6, FEED);
+    var slow = busy.far.stream().filter(busy::pullsNothing).findFirst().orElseThrow();
+    var others = busy.far.stream().filter(it -> !it.equals(slow)).toList();
+    var heal = busy.feeds.cut(0, 1);
+    busy.feeds.run(20);
+    heal.run();
+    for (var other : others)
+      busy.world.wires.path(slow, other).delayNanos = Duration.ofMillis(100).toNanos();
+    busy.assertLiveWithin(others, 5000);
+  }
+
   /** Its own index takes a second for each round. */
   @Test
   void norDoesASlowPuller() {
