@@ -71,6 +71,8 @@ Each flow's ceiling was also held to the tightest known egress's capacity over i
 
 The median is just under the limit, and two draws still miss it. Its cost to the returning region and to `recovery` seeds was not measured, so it was not kept. It is the best lead so far.
 
+With [the new pace](../a-step-for-the-quickest-answer.md), one run on four shared cores had the others 4.0 s late, and 1.1 s with no cut. No further cure was tried.
+
 **Cost** of the ceiling that was kept. The returning region is live a second or two later where an egress has a known limit. The 18 `recovery` seeds that passed both before and after used 46% of their time allowed, on average, in place of 41%. Their draws shift with any change, so that is rough.
 
 **Test.** `SharedEgressTest#theOtherRegionsStayLive`. `#alsoWithLessToSpare` is marked.
