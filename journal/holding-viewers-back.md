@@ -26,6 +26,8 @@ All runs are on four cores of a saturated machine, once each unless a cell has s
 | Peers and viewers must each lose 10% | 0; 0 | 14; 0. One replica's peers lost 9% for 30 s | 0; 0 |
 | **Chosen:** peers' losses only confirm the viewers' | 0; 0 | 0; 0 | 0; 0 |
 
+With slow counters, the chosen rule had no election in three runs, and two in a fourth, at a load average over 200.
+
 Two more were not built. No fixed bound on bytes in flight suits both 20 Mbit/s with 125 kB of queue and 10 Gbit/s over 100 ms. A cloud's cap ignores packets' marks.
 
 "None at all" ran behind a switch. Its patch is the same as a deletion, and was only compiled.
@@ -41,7 +43,7 @@ One host of three drops all that it sends for 50 to 250 ms at a time, on a netwo
 | A stall excuses losses with no queue | | 4.4 s; never. 9.1 s; once, for 1.8 s |
 | **A stall excuses all losses** | | 6.7 and 1.6 s; never |
 
-What is left at 35% is TCP's own backing off.
+What is left at 35% is presumably TCP's own backing off. A third run there gave no verdict: its viewers, which never redial, got nothing for 10 s, and no log was kept.
 
 On 40 real hosts the rule's first version found no overflow in 134,589 looks, and a queue in 2%. Those hosts were quiet, and 0.8.0's rule held nobody either, so **the gain on real hosts was not measured there.** A replica seemed to use 0.04 core more with it. The port's threads did not, and the first two turns, in which the compiler was still at work, both had it on.
 
@@ -54,9 +56,10 @@ One event of 250 KB goes to 1,100 viewers through 100 Mbit/s. Each cell is how m
 | 0.8.0: as the host sends | 0, by its own journal | 0 | 0 |
 | When no connection shows a queue | 615 | | |
 | The same, with a smoothed round trip as proof of delay only | 0 | **621** | **521** |
-| **Chosen:** at once if viewers show no queue, and otherwise as the host sends | 0 | 0 | 0 |
+| At once if one viewer is prompt, and otherwise as the host sends | 0 | 0 | 0 in three runs, then 152 on a far busier machine |
+| **Chosen:** at once only if no more are late than prompt | 0 | 0, before this step, which it does not use | 0, twice |
 
-So one device counter stays. Beside 6,000 vanished viewers, those who stayed waited 1.4 s, against 19 to 67 s in the bug's report.
+So one device counter stays. The transfers under way still leapt from 180 to over 400 in one of the last three runs, for a reason that was not found. Beside 6,000 vanished viewers, those who stayed waited 1.4 s, against 19 to 67 s in the bug's report.
 
 ## Wrong guesses
 
@@ -70,7 +73,7 @@ So one device counter stays. Beside 6,000 vanished viewers, those who stayed wai
 
 ## What it costs
 
-- **The server is not smaller:** 44 lines more.
+- **The server is not smaller:** 45 lines more.
 - After a real overflow the limit rises slowly. In the model it has ended 7 s after the network widens.
 - On a free network, copies past the first 8 MiB wait for looks, 50 ms apart. Two events of 256 KiB to 100 viewers take up to 250 ms, and took none in the model before.
 - A look asks the kernel about each link in the region and 64 sockets, ten times a second. That was not timed.

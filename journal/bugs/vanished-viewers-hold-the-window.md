@@ -6,7 +6,7 @@
 
 **Cause.** Each dead socket's copy took its full size from the window, which emptied only as the host sent bytes, or by halves while it idled.
 
-**Fix.** The window empties at once while viewers' sockets show no queue. A silent socket shows none. The two waits are now about 1.4 and 0.6 s.
+**Fix.** The window empties at once unless more of viewers' sockets are late than prompt. A silent socket is neither. The two waits are now about 1.4 and 0.6 s.
 
 **Test.** `FullNetworkTest.norDoThoseWhoVanishOnABusyHost`.
 

@@ -52,7 +52,8 @@ final class Window {
 
   /** Peers may have a network of their own, so they count only behind a proxy on this host. */
   synchronized void look(Acks peers, Acks viewers, long nowNanos) {
-    boolean hasRoom = viewers.connections() > 0 ? !viewers.showAQueue() : peers.prompt() > 0;
+    boolean hasRoom =
+        viewers.connections() > 0 ? viewers.prompt() >= viewers.late() : peers.prompt() > 0;
     long left = hasRoom || isEmpty() ? Long.MAX_VALUE : leftBytes.getAsLong();
     if (left == Long.MAX_VALUE) {
       long usedBytes = Math.min(maxBytes, underWayBytes);
@@ -64,7 +65,7 @@ final class Window {
     Acks all = peers.plus(viewers);
     if (all.showAQueue() && all.lostShare() > RateLimit.LOST_SHARE) maxBytes = ALWAYS_ALLOWED_BYTES;
     else if (nowNanos - roundBeganNanos >= RateLimit.ROUND_NANOS)
-      resize(viewers.showAQueue(), nowNanos);
+      resize(viewers.late() > 0, nowNanos);
     cancel(left);
   }
 
