@@ -33,6 +33,9 @@ final class RateLimit {
   /** What viewers must lose to begin a limit with no queue to show, as under a policer. */
   private static final double LOST_SHARE_ALONE = 0.1;
 
+  /** Such losses that outlast so many cuts are not a policer's, and are ignored until they end. */
+  private static final int VAIN_CUTS_MAX = 12;
+
   /** For so long after a stall, losses are taken for its own, or those of briefer ones. */
   private static final long STALL_EXPLAINS_NANOS = MILLISECONDS.toNanos(3000);
 
@@ -54,6 +57,7 @@ final class RateLimit {
   private double usualRate;
   private double peersLostShare;
   private long sinceStallNanos = STALL_EXPLAINS_NANOS;
+  private int vainCuts;
   private long queueNanos;
   private long sinceOverflowNanos;
   private long unneededNanos;
@@ -128,6 +132,12 @@ final class RateLimit {
     if (limit == NONE && sinceStallNanos < STALL_EXPLAINS_NANOS) return false;
     Acks all = peers.plus(viewers);
     if (all.showAQueue()) return all.lostShare() > LOST_SHARE;
+    if (viewers.lostShare() <= LOST_SHARE_ALONE) vainCuts = 0;
+    else if (limit != NONE) vainCuts++;
+    if (vainCuts >= VAIN_CUTS_MAX) {
+      limit = NONE;
+      return false;
+    }
     double share = limit == NONE ? LOST_SHARE_ALONE : LOST_SHARE;
     return peersLostShare > LOST_SHARE && viewers.lostShare() > share;
   }

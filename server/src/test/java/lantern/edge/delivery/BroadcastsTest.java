@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.topic.Topic;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,14 @@ class BroadcastsTest {
   private final Scene scene = new Scene(8 << 20);
   private final List<Scene.Reader> crowd =
       Stream.generate(() -> scene.following(BIG)).limit(100).toList();
+
+  @Test
+  @KnownBug("large-copies-wait-on-a-free-network")
+  void onAFastNetworkNobodyWaits() {
+    publishLarge(BIG);
+    publishLarge(BIG);
+    crowd.forEach(reader -> assertEquals(List.of("1", "2"), reader.take()));
+  }
 
   @Test
   void onAFastNetworkAllAreServedInAQuarterOfASecond() {
@@ -34,10 +43,17 @@ class BroadcastsTest {
   }
 
   @Test
-  void whilePacketsAreLostNoCopiesFollowTheFirst() {
+  void whilePacketsAreLostOnlyAFewCopiesFollowTheFirst() {
     publishToFullSockets();
     losePacketsFor(9000);
     assertEquals(AT_ONCE, started().size());
+
+    started().stream().skip(1).forEach(Scene.Reader::resume);
+    started().getFirst().session.close();
+    scene.leftBytes = () -> (AT_ONCE - 1L) * BYTES;
+    scene.pass(100);
+    int more = started().size() - AT_ONCE;
+    assertTrue(more > 0 && more <= Window.ALWAYS_ALLOWED_BYTES / BYTES, more + " more began");
   }
 
   @Test

@@ -251,6 +251,40 @@ class FullNetworkTest {
   }
 
   @Test
+  void lossesOnTheClientsOwnLinksCostThemUnderASecondOnce() {
+    capacity = 100 * CAPACITY;
+    var crowd = crowd(HOT, 150);
+    play(5, HOT);
+    strayLostShare = 0.05;
+    for (int second = 0; second < 60; second++) {
+      play(1, HOT);
+      assertTrue(mostLacking(crowd) <= (second < 3 ? EVENTS_A_SECOND : 0), "at " + second + " s");
+    }
+  }
+
+  @Test
+  void lossesThatWereThereFromTheStartCostUnderTwoSecondsOnce() {
+    capacity = 100 * CAPACITY;
+    strayLostShare = 0.05;
+    var crowd = crowd(HOT, 150);
+    for (int second = 0; second < 60; second++) {
+      play(1, HOT);
+      assertTrue(mostLacking(crowd) <= (second < 4 ? 2 * EVENTS_A_SECOND : 0), second + " s");
+    }
+  }
+
+  @Test
+  void heavyLossesOnTheClientsOwnLinksDoNotLeaveThemEverFurtherBehind() {
+    capacity = 100 * CAPACITY;
+    strayLostShare = 0.25;
+    var crowd = crowd(HOT, 150);
+    for (int second = 0; second < 60; second++) {
+      play(1, HOT);
+      assertTrue(mostLacking(crowd) <= 3 * EVENTS_A_SECOND, mostLacking(crowd) + " at " + second);
+    }
+  }
+
+  @Test
   void thoseWhoLeaveWhileTheyWaitHoldNobodyUp() {
     var stayer = crowd(HOT, 1);
     var leavers = crowd(HOT, 3000);
