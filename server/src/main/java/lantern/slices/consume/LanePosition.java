@@ -114,14 +114,18 @@ final class LanePosition {
       throw new WireReader.Malformed("a lane's epoch changes with no restart");
     }
     if (isNewEpoch) epochBeganByNanos = nowNanos - position.epochAgeNanos() / DRIFT * (DRIFT - 1);
-    if (isSetback(position, at)) {
+    boolean isSetback = isSetback(position, at);
+    if (isSetback) {
       setbacks--;
       if (at != null) remember(at, next);
     }
     // A replica does not know the term of the position that the gateway came with.
     if (!next.equals(at) || term == Testimony.UNKNOWN_TERM) term = position.term();
     if (position.asOfNanos().isPresent()) {
-      positionAsOfNanos = OptionalLong.of(from.toLocalNanos(position.asOfNanos().getAsLong()));
+      long nanos = from.toLocalNanos(position.asOfNanos().getAsLong());
+      // A new source may know only an old time for a position that the last one had dated.
+      if (isSetback || nanos - positionAsOfNanos.orElse(nanos) >= 0)
+        positionAsOfNanos = OptionalLong.of(nanos);
     } else if (isNewEpoch || (at != null && next.position() < at.position())) {
       positionAsOfNanos = OptionalLong.empty();
     }

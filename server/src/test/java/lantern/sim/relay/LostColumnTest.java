@@ -84,7 +84,8 @@ class LostColumnTest {
         world.author.fields = 600;
         for (int i = 0; i < 20; i++) publish(topic);
         // One with room left in memory takes the duty over, and stores some more.
-        for (int stillMillis = 0; stillMillis < 2000; ) {
+        for (int millis = 0, stillMillis = 0; stillMillis < 2000; millis += 50) {
+          assertTrue(millis < 10_000, "the keepers go on storing");
           long stored = keepers.stream().mapToLong(this::positionAt).sum();
           world.runFor(ofMillis(50));
           boolean isStill = stored == keepers.stream().mapToLong(this::positionAt).sum();
