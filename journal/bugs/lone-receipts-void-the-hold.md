@@ -35,3 +35,5 @@
 **Test.** Two in `HoldEvidenceTest`. The second shows that such a hold ends.
 
 **A test that it broke.** `ColumnFaultTest` lost one column of a region of 16, and required that the other column's lanes went on expiring. The 8 that are left are no majority, and a home cannot tell that from an even split whose other half has viewers. The promise is that those are not reset, and expiry on time is promised only while every region is healthy. So that requirement is now played in a region of 17, and the region of 16 must hold. Both keep every other check.
+
+**Taken back.** A model that tested this fix on real processes showed two worse faults, which 0.8.0 does not have. With one of a region's two replicas dead, the hold filled the disk of a sound third region, which then refused its own publishes. And that hold began again after each `max_hold`, five times in one run, probably because the survivor still counts as present in `Retention`. So the fix and its tests are reverted, and `lone-minority-ends-the-hold` is open again. A next try must end such a hold once, and let a full disk end it.

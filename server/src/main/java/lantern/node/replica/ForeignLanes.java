@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.ToIntFunction;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
 import lantern.base.log.Lane;
 import lantern.replication.relay.Relay;
 
@@ -89,6 +90,7 @@ final class ForeignLanes {
   void list(List<Lane> lanes, long nowNanos) {
     copies.values().removeIf(copy -> !lanes.contains(copy.lane));
     lanes.forEach(lane -> copies.computeIfAbsent(lane.id(), _ -> new Copy(lane, nowNanos)));
+    copies.keySet().forEach(id -> relay.setHiddenFromAColumn(id, isHiddenFromAColumn(id.home())));
   }
 
   boolean serves(LaneId id, long nowNanos) {
@@ -140,6 +142,13 @@ final class ForeignLanes {
               : lanes.stream().allMatch(id -> serves(id, nowNanos));
       lanes.forEach(id -> relay.setWithinReach(id, isWithinReach));
     }
+  }
+
+  /** By the columns that the region runs in, which may be more than any config file gives it. */
+  private boolean isHiddenFromAColumn(Region home) {
+    var lanes = copies.keySet().stream().filter(id -> id.home().equals(home));
+    return lanes.mapToInt(columnIndex).map(index -> index % column.count()).distinct().count()
+        < column.count();
   }
 
   /** A column that is all empty is level with itself, but has yet to fetch what there is. */

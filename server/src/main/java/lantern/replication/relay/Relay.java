@@ -231,6 +231,11 @@ public final class Relay implements Endpoint, Wan.Listener {
     lane(lane).intake().setWithinReach(isWithinReach);
   }
 
+  /** Says whether some column of this region keeps no lane of that lane's home. */
+  public void setHiddenFromAColumn(LaneId lane, boolean isHidden) {
+    lane(lane).intake().setHiddenFromAColumn(isHidden);
+  }
+
   /** Stops copying a lane that is about to be deleted. False while this replica still pulls it. */
   public boolean tryToRelease(LaneId lane, long nowNanos) {
     return lane(lane).tryToRelease(nowNanos);

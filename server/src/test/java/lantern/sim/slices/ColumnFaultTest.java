@@ -93,17 +93,7 @@ class ColumnFaultTest {
 
   @Test
   void aWholeColumnIsLostForLongerThanTheRetentionAndReturnsEmpty() {
-    loseAColumn(17, true);
-  }
-
-  /** For all that the home can tell, the other half runs on and has viewers of every lane. */
-  @Test
-  void ifThatLeavesNoMajorityTheOtherLanesAreHeldToo() {
-    loseAColumn(16, false);
-  }
-
-  private void loseAColumn(int replicas, boolean otherLaneExpires) {
-    begin(Settings.of(1, replicas).withRetention(ofSeconds(5), ofMinutes(30)));
+    begin(Settings.of(1, 16).withRetention(ofSeconds(5), ofMinutes(30)));
     var lostLane = new LaneId(topics.getFirst().home(), 1);
     var lostTopic = world.topicsOf(lostLane).getFirst();
     var otherTopic = topics.getFirst();
@@ -122,13 +112,12 @@ class ColumnFaultTest {
     assertFalse(viewer.statuses.get(lostLane.home()).state() == Frame.State.LIVE);
     assertEquals(List.of(otherTopic), newcomer.topicsOn(survivors.get(1).process));
     assertTrue(survivors.stream().allMatch(machine -> machine.process.isReady()));
-    assertEquals(
-        List.of(replicas - 8, 0), survivors.getFirst().process.report().column().wholeKeepers());
+    assertEquals(List.of(8, 0), survivors.getFirst().process.report().column().wholeKeepers());
     assertInstanceOf(Outcome.Stored.class, world.publish(survivors.getFirst(), lostTopic));
     long head = world.judge.head(otherTopic);
     world.runFor(ofSeconds(1));
     assertTrue(viewer.seq(otherTopic) >= head);
-    assertEquals(otherLaneExpires, world.judge.hasExpired(otherTopic, head / 2), "the other lane");
+    assertTrue(world.judge.hasExpired(otherTopic, head / 2), "the other lane goes on expiring");
 
     world.author.stop();
     Auditor.readEverything(world.settle());

@@ -74,6 +74,7 @@ public final class Intake {
 
   private long reunitedAtNanos;
   private boolean isWithinReach;
+  private boolean isHiddenFromAColumn;
 
   public Intake(
       RelayContext context,
@@ -115,6 +116,10 @@ public final class Intake {
 
   public void setWithinReach(boolean isWithinReach) {
     this.isWithinReach = isWithinReach;
+  }
+
+  public void setHiddenFromAColumn(boolean isHidden) {
+    isHiddenFromAColumn = isHidden;
   }
 
   /** Whether another region still owes this replica anything. */
@@ -255,12 +260,13 @@ public final class Intake {
   }
 
   /**
-   * What the region's gateways cannot take yet must not start to expire. Nor must what a stray has,
-   * or a minority: the rest may be running, with viewers and no way to say so.
+   * What the region's gateways cannot take yet must not start to expire. Nor must what the smaller
+   * side of a split has, if the larger may have no puller to say so, or what a stray has.
    */
   private LogId shownMark() {
     var shown = localLane.shownMark();
-    if (context.home().runsApart() || !context.neighbourhood().side().isMajority()) {
+    if (context.home().runsApart()
+        || (isHiddenFromAColumn && !context.neighbourhood().side().isMajority())) {
       // With any position but 0, its epoch still counts as evidence of a rollback.
       shown = new LogId(shown.epoch(), Math.min(shown.position(), 1), Entry.NONE.chain());
     }
