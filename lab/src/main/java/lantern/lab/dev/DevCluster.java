@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -78,6 +79,31 @@ public final class DevCluster implements AutoCloseable {
    * and those no longer in the plan are killed.
    */
   public synchronized void replan(DevLayout next) {
+    adopt(next);
+    regions().forEach(region -> writeConfig(region, next.configFile(region)));
+  }
+
+  /**
+   * Adds replicas as the guide does: they run on the new file before any other process is given it.
+   * Until the last step, each has a file of its own, which then becomes a link to its region's.
+   */
+  public synchronized void grow(Region region, int count) throws IOException {
+    var before = processes;
+    adopt(plan.withRegion(region, plan.regions().getOrDefault(region, 0) + count));
+    var added = processes.stream().filter(it -> !before.contains(it)).toList();
+    for (var newcomer : added) {
+      writeConfig(region, newcomer.takeOwnConfigFile());
+      newcomer.start();
+    }
+    added.forEach(it -> await(it, "did not start", () -> answers(it, "/healthz")));
+    replan(plan);
+    for (var newcomer : added) {
+      var link = Files.createSymbolicLink(draft(), plan.configFile(region).getFileName());
+      Files.move(link, newcomer.takeOwnConfigFile(), ATOMIC_MOVE);
+    }
+  }
+
+  private void adopt(DevLayout next) {
     var kept = new ArrayList<ReplicaProcess>();
     var regions = List.copyOf(next.regions().keySet());
     next.regions()
@@ -90,7 +116,6 @@ public final class DevCluster implements AutoCloseable {
     processes.stream().filter(old -> !kept.contains(old)).forEach(ReplicaProcess::kill);
     processes = List.copyOf(kept);
     plan = next;
-    regions.forEach(this::writeConfig);
   }
 
   /** Takes these out of the config files for good, whatever their numbers. */
@@ -157,7 +182,7 @@ public final class DevCluster implements AutoCloseable {
   }
 
   public void awaitReady(ReplicaProcess replica) {
-    await(replica, "did not get ready", () -> isReady(replica));
+    await(replica, "did not get ready", () -> answers(replica, "/readyz"));
   }
 
   /**
@@ -225,9 +250,9 @@ public final class DevCluster implements AutoCloseable {
         && state.homes().stream().noneMatch(home -> home.state().equals("cut_off"));
   }
 
-  private boolean isReady(ReplicaProcess replica) {
+  private boolean answers(ReplicaProcess replica, String path) {
     var request =
-        HttpRequest.newBuilder(replica.adminUrl().resolve("/readyz"))
+        HttpRequest.newBuilder(replica.adminUrl().resolve(path))
             .timeout(Duration.ofSeconds(2))
             .build();
     return http.sendAsync(request, BodyHandlers.discarding())
@@ -255,7 +280,7 @@ public final class DevCluster implements AutoCloseable {
             });
   }
 
-  private void writeConfig(Region reader) {
+  private void writeConfig(Region reader, Path file) {
     var text = new StringBuilder("# Written by lantern dev, for the replicas of " + reader + ".\n");
     var settings = new TreeMap<>(plan.settings());
     settings.putIfAbsent("cluster", name);
@@ -266,11 +291,14 @@ public final class DevCluster implements AutoCloseable {
       replicas(region).forEach(replica -> text.append(configLine(replica, reader)));
     }
     try {
-      var draft = Files.createDirectories(plan.folder()).resolve("config.draft");
-      Files.move(Files.writeString(draft, text), plan.configFile(reader), ATOMIC_MOVE);
+      Files.move(Files.writeString(draft(), text), file, ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Path draft() throws IOException {
+    return Files.createDirectories(plan.folder()).resolve("config.draft");
   }
 
   private String configLine(ReplicaProcess replica, Region reader) {

@@ -48,6 +48,7 @@ public final class ReplicaProcess {
   private final Region region;
   private final Addresses addresses;
   private final DevLayout plan;
+  private volatile Path configFile;
   private volatile @Nullable Process process;
   private volatile @Nullable Path launcher;
   private volatile State wanted = State.DOWN;
@@ -57,6 +58,7 @@ public final class ReplicaProcess {
     this.region = region;
     this.addresses = addresses;
     this.plan = plan;
+    this.configFile = plan.configFile(region);
   }
 
   public ReplicaId id() {
@@ -102,6 +104,11 @@ public final class ReplicaProcess {
     return this;
   }
 
+  /** From its next start it reads the file that this returns, and not its region's. */
+  Path takeOwnConfigFile() {
+    return configFile = plan.folder().resolve(id + ".yaml");
+  }
+
   /** Starts it unless it runs, and does not wait until it is ready. */
   public synchronized void start() {
     if (wanted == State.DOWN && process instanceof Process stopping) stopping.onExit().join();
@@ -112,7 +119,7 @@ public final class ReplicaProcess {
         launcher instanceof Path script
             ? List.of(script.toString(), verb)
             : plan.jvm().command(verb));
-    command.addAll(List.of("--config", plan.configFile(region).toString()));
+    command.addAll(List.of("--config", configFile.toString()));
     if (isGateway()) {
       command.addAll(List.of("--region", region.name(), "--client", clientUrl().getAuthority()));
       command.addAll(List.of("--admin", adminUrl().getAuthority()));

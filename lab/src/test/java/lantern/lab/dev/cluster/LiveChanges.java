@@ -3,6 +3,7 @@ package lantern.lab.dev.cluster;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -13,10 +14,12 @@ import lantern.lab.dev.ReplicaProcess;
 /** The manual's procedures that restart nothing, as an operator would carry them out. */
 record LiveChanges(DevCluster cluster, Traffic traffic, Supplier<Inspector> inspector) {
   /** Lists and starts so many more replicas, which do not vote yet. */
-  List<ReplicaProcess> startMore(Region region, int count) {
+  List<ReplicaProcess> startMore(Region region, int count) throws IOException {
     var before = cluster.replicas();
-    int size = cluster.plan().regions().getOrDefault(region, 0) + count;
-    cluster.replan(cluster.plan().withRegion(region, size));
+    int size = cluster.plan().regions().getOrDefault(region, 0);
+    // A region's only voter waits for the newcomers that its file lists, so they must run first.
+    if (size == 1) cluster.grow(region, count);
+    else cluster.replan(cluster.plan().withRegion(region, size + count));
     cluster.start();
     return cluster.replicas().stream().filter(it -> !before.contains(it)).toList();
   }
@@ -45,7 +48,7 @@ record LiveChanges(DevCluster cluster, Traffic traffic, Supplier<Inspector> insp
     awaitAllVoting(home);
   }
 
-  void addRegion(Region region, int replicas) {
+  void addRegion(Region region, int replicas) throws IOException {
     startMore(region, replicas);
     awaitAllVoting(region);
   }

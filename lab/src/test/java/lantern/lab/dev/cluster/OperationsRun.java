@@ -116,7 +116,7 @@ class OperationsRun {
     traffic.takeSetbacks();
   }
 
-  private void addRegion() {
+  private void addRegion() throws Exception {
     operator().addRegion(OREGON, 3);
     visitors.rebalance();
     for (int i = 0; i < WRITERS_PER_ROUTE; i++) {
