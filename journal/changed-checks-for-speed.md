@@ -84,3 +84,6 @@ The other edits follow a changed signature or format. Nothing in `lab` changed.
 - Only a viewer whose homes are all `live` waits in `StatusLine`. A home lags before it is `cut_off`, so that news, repeats and good news come as in 0.8.0. `CrowdStatusTest.noneWaitsOverTwoSecondsForARepeat` failed before. The first `lagging` can still be 400 ms later in a crowd.
 - Readers that are not movable have a row in the known issues.
 - `FenceJudge`'s excuse is **not** narrowed yet.
+- The change to `ColumnFaultTest` went with [its fix](bugs/lone-receipts-void-the-hold.md), and `ThinHostTest` is as it was.
+- `FullNetworkTest`'s stray losses are back unchanged, and pass. Large copies that wait on a free network are a marked bug.
+- `LiveChangesTest` failed twice on a busy machine. It gave a region's only voter the new file before it started the newcomer, which the guide forbids, and passed only if that one started within 2 s. It now follows the guide, and still allows no failed publish. No second model has read that change.
