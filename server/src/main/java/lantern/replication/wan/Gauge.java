@@ -99,6 +99,10 @@ final class Gauge {
 
   private long doubtfulLeapNanos;
   private long leapEndsNanos = Long.MIN_VALUE;
+  private long unprovenNanos;
+
+  /** The last datagram's rise, if only the bound on its time in the socket kept it from a leap. */
+  private long partLeapNanos;
 
   private long baseSinceNanos;
   private long baseNanos;
@@ -129,6 +133,11 @@ final class Gauge {
    */
   void allowFor(long slackNanos) {
     this.slackNanos = slackNanos;
+  }
+
+  /** The next datagram took this much longer than its delay says, on the link or in the socket. */
+  void setUnprovenDelay(long nanos) {
+    unprovenNanos = nanos;
   }
 
   /** Whether the two ends stall for so long that heavy loss would be put down to them. */
@@ -236,7 +245,12 @@ final class Gauge {
       leapEndsNanos = sentAtNanos + WINDOW_NANOS;
       if (leapNanos / 4 > sentAtNanos - lastSentAtNanos) stepNanos += leapNanos;
       else doubtfulLeapNanos = leapNanos;
+    } else if (partLeapNanos + leapNanos > STEP_NANOS) {
+      leapEndsNanos = sentAtNanos + WINDOW_NANOS;
+      doubtfulLeapNanos = partLeapNanos + leapNanos;
     }
+    boolean mayBeLeap = !isLevel && leapNanos + unprovenNanos > STEP_NANOS;
+    partLeapNanos = mayBeLeap && sentAtNanos >= leapEndsNanos ? leapNanos : 0;
     stepNanos = Math.min(stepNanos, Math.max(0, extraNanos - lastingDelayNanos()));
     lastExtraNanos = extraNanos;
     lastSentAtNanos = sentAtNanos;
