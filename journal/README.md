@@ -204,6 +204,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Duties go by burden, and stolen time counts](duties-go-by-burden.md)
 - [A late port does more, and not less](a-late-port.md)
 - [Statuses go behind events, and a full port takes few newcomers](statuses-behind-events.md)
+- [The slowest 1%, and the heal](the-tail-and-the-heal.md)
+- [Checks that changed during the work on speed](changed-checks-for-speed.md)
 - [Batches in flight](batches-in-flight.md)
 - [Compiling sooner](compiling-sooner.md)
 - [Copies that feed themselves](copies-that-feed-themselves.md)

@@ -20,6 +20,8 @@
    **Better in most phases, and slower to heal.**
 7. The slowest 1% waits at a few hosts that lose time, and a heal waits for the backlog's pace. Which of the changes that go round those waits shortens its hop, and do they together beat 0.8.0? One machine has no stolen time, no tunnel that drops packets, and no room for 40 replicas of two cores. One region of 40 is the smallest that has shown this tail. It plays once with each change turned on and off in turns, and then beside 0.8.0.
 
+   [Those hops shrank, but the hosts were quiet, and the heal got slower](the-tail-and-the-heal.md).
+
 ## The final design on five regions
 
 bef11ca8 and then ba699b99 played `five-regions.yaml` on the same 350 hosts, for 465 core-hours. [The manual](../docs/performance.md#five-regions-of-40) has both columns, and [the report](five-regions-bef11ca8.txt) the rest. Neither had a violation. The generator spoiled the first 5 s of the first run.
