@@ -99,7 +99,7 @@ In the run of turns, p99 was 0.38 to 0.51 s in every slot that a load host did n
 
 ## What stands in the way
 
-- **Full processors.** The hosts' processors differ. On the slowest, Lantern uses 1.5 to 1.65 of its two cores in a heal, four threads wait, and the core thread stalls for up to 350 ms. The last lanes were at such pullers in all five runs. They store about three times real time, so 20 s of backlog takes 10 s at best. Only a cheaper entry, or fewer lanes on such a host, changes that.
+- **Full processors.** The hosts' processors differ. On the slowest, Lantern uses 1.5 to 1.65 of its two cores in a heal, four threads wait, and the core thread stalls for up to 460 ms. The last lanes were at such pullers in all five runs. They store about three times real time, so 20 s of backlog takes 10 s at best. Only a cheaper entry, or fewer lanes on such a host, changes that.
 - **Viewers trail the last lane by 4 s,** where 0.8.0's trailed by 1. Inferred: lanes no longer finish together, and senders no longer pace themselves, so the slowest keepers fall behind. Putting back the term that evened the lanes is the first thing to try.
 - **A starved port's line** is a quarter of the tail. Its time goes on `send` and TLS. Moving its viewers costs it and its neighbours more than it saves.
 - **The rig.** Load hosts and small homes that lose a core make up to a third of the tail, and no rule in the large region can go round those.
