@@ -90,27 +90,34 @@ class ReplacedHomeTest extends LostHome {
   @Test
   void oneThatIsCatchingUpCommitsNoMore() {
     for (int millis : List.of(5, 7, 11, 13, 17, 19)) {
-      create(new Settings(List.of(3, 1), 2, Settings.of().retention(), true, true, false));
-      var behind = old.getLast().kill();
-      world.isolate(old);
-      store(old.getFirst());
-      for (int i = 0; i < 400; i++)
-        world.publish(old.getFirst(), List.of(world.author.noise(topic, 5_000)));
-      replace(true);
-      behind.syncNanos = ofMillis(millis).toNanos();
-      long first = endOfLog(behind.start());
-      world.runUntil("it copies", () -> endOfLog(behind) != first);
-
-      behind.ownFile = world.topology;
-      behind.relist();
-      world.time.run(PROMISED.toNanos(), () -> isFenced(behind));
-      long before = endOfLog(behind);
-      world.runFor(PROMISED);
-
-      assertEquals(before, endOfLog(behind));
-      assertNotEquals(before, endOfLog(old.getFirst()));
-      world.close();
+      fenceWhileItCopies(millis, false);
+      fenceWhileItCopies(millis, true);
     }
+  }
+
+  private void fenceWhileItCopies(int syncMillis, boolean isCutOff) {
+    create(new Settings(List.of(3, 1), 2, Settings.of().retention(), true, true, false));
+    var behind = old.getLast().kill();
+    world.isolate(old);
+    store(old.getFirst());
+    for (int i = 0; i < 400; i++)
+      world.publish(old.getFirst(), List.of(world.author.noise(topic, 5_000)));
+    replace(true);
+    behind.syncNanos = ofMillis(syncMillis).toNanos();
+    long first = endOfLog(behind.start());
+    world.runUntil("it copies", () -> endOfLog(behind) != first);
+    // It hangs up only on a neighbour that speaks, and that alone would end the copy.
+    if (isCutOff) world.isolate(List.of(behind));
+
+    behind.ownFile = world.topology;
+    behind.relist();
+    world.time.run(PROMISED.toNanos(), () -> isFenced(behind));
+    long before = endOfLog(behind);
+    world.runFor(PROMISED);
+
+    assertEquals(before, endOfLog(behind));
+    assertNotEquals(before, endOfLog(old.getFirst()));
+    world.close();
   }
 
   @Test

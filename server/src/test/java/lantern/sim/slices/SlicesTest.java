@@ -90,7 +90,7 @@ class SlicesTest {
     world.runFor(ofSeconds(20));
     var used = List.of(sourceOf(replica, 1), sourceOf(replica, 2), sourceOf(replica, 3));
 
-    for (int millis = 10; millis <= 300; millis += 10) {
+    for (int millis = 10; millis <= 600; millis += 10) {
       for (var other : region)
         world.wires.path(other, replica).extraNanos = ofMillis(millis).toNanos();
       world.runFor(ofMillis(100));
