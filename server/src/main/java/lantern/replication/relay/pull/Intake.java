@@ -168,6 +168,7 @@ public final class Intake {
     copier.compareEpochs(peers, context.neighbourhood().isSettled());
     boolean hasRival = peers.puller() != null || peers.bridge() != null;
     inheritance.review(duty.role(), puller, peers, nowNanos);
+    reassembly.setInheriting(inheritance.isOpen());
     boolean isInCharge = duty.claim() == Claim.PULLER && (isEstablished() || !hasRival);
     var neighbour =
         isInCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers, ownTurn, nowNanos);
